@@ -259,8 +259,8 @@ StatusOr<Expression> ExpressionBinder::BindIn(const sql::Expression& node, Scope
                           CompareRows(Operator::kEqual, left, item, state_.IsStored()));
     }
   }
-  TL_ASSIGN_OR_RETURN(Expression result,
-                      CombineTerms(is_list ? "in" : "or", std::move(terms), state_.IsStored()));
+  TL_ASSIGN_OR_RETURN(Expression result, CombineTerms(is_list ? FunctionId::kIn : FunctionId::kOr,
+                                                      std::move(terms), state_.IsStored()));
   return subqueries_.AttachVolatileFields(volatile_fields, std::move(result));
 }
 
@@ -292,7 +292,7 @@ StatusOr<Expression> ExpressionBinder::BindCall(FunctionId function, const sql::
                          : state_.derivation.DeriveArguments(function, arguments));
   TL_RETURN_IF_ERROR(state_.AddLiteralChecks(function, arguments));
   variables_.FoldNullVariables(function, arguments);
-  TL_RETURN_IF_ERROR(MatchWindowScale(name, scope, arguments));
+  TL_RETURN_IF_ERROR(MatchWindowScale(function, scope, arguments));
   return MakeCoercedCall(function, std::move(arguments), state_.IsStored());
 }
 
@@ -310,7 +310,7 @@ StatusOr<std::vector<ExpressionList>> ExpressionBinder::BindComparedRows(
     for (const ExpressionList& row : rows) fields.push_back(row[i]);
     TL_RETURN_IF_ERROR(
         state_.AddLiteralChecks(rows.size() > 2 ? FunctionId::kIn : FunctionId::kEqual, fields));
-    TL_RETURN_IF_ERROR(MatchWindowScale("=", scope, fields));
+    TL_RETURN_IF_ERROR(MatchWindowScale(FunctionId::kEqual, scope, fields));
     for (size_t row = 0; row < rows.size(); ++row) rows[row][i] = std::move(fields[row]);
   }
   return rows;

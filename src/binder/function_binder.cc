@@ -98,7 +98,7 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
   TL_RETURN_IF_ERROR(state_.derivation.DeriveArguments(function, arguments));
   TL_RETURN_IF_ERROR(state_.AddLiteralChecks(function, arguments));
   variables_.FoldNullVariables(function, arguments);
-  TL_RETURN_IF_ERROR(MatchWindowScale(node.name, scope, arguments));
+  TL_RETURN_IF_ERROR(MatchWindowScale(function, scope, arguments));
   // Only a table's checks need JSON_VALID() to parse bytes.
   const bool is_stored =
       state_.IsStored() && (function != FunctionId::kJsonValid || state_.view_depth == 0);

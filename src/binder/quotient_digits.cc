@@ -73,14 +73,15 @@ std::vector<DataType> KeepQuotientDigits(LogicalQuery& query, bool is_stored, Sl
   return declared_types;
 }
 
-Status MatchWindowScale(std::string_view name, const Scope& scope, ExpressionList& operands) {
+Status MatchWindowScale(expression::FunctionId function, const Scope& scope,
+                        ExpressionList& operands) {
   const LogicalQuery* query = scope.query;
-  if (query == nullptr || query->windows.empty() ||
-      !expression::IsOneOf(
-          name, {"=", "between", "+", "-", "case", "simple_case", "if", "ifnull", "nullif",
-                 "coalesce", "greatest", "least", "field", "interval"})) {
+  using enum expression::FunctionId;
+  constexpr expression::FunctionSet kRoundingFunctions = {
+      kEqual,  kBetween, kAdd,      kSubtract, kCase,  kSimpleCase, kIf,
+      kIfnull, kNullif,  kCoalesce, kGreatest, kLeast, kField,      kInterval};
+  if (query == nullptr || query->windows.empty() || !kRoundingFunctions.Contains(function))
     return OkStatus();
-  }
   const SlotSet window_slots = GetWindowSlots(*query);
   std::optional<int> scale;
   for (const Expression& operand : operands) {

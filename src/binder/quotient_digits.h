@@ -22,9 +22,10 @@ DataType GetAverageType(const expression::Aggregate& average);
 std::vector<DataType> KeepQuotientDigits(LogicalQuery& query, bool is_stored, SlotTable& slots);
 
 // The result of a window function of `scope` has no extra digits. If the
-// function `name` compares, adds or chooses among such a result and quotients, this casts those
+// function `function` compares, adds or chooses among such a result and quotients, this casts those
 // `operands` to the same scale, so that a quotient equals its own maximum or average.
-Status MatchWindowScale(std::string_view name, const Scope& scope, ExpressionList& operands);
+Status MatchWindowScale(expression::FunctionId function, const Scope& scope,
+                        ExpressionList& operands);
 
 }  // namespace twinleaf::binder
 

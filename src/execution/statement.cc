@@ -112,6 +112,7 @@ class StatementRunner : public CompiledStatement {
         body_, std::visit([&](const auto& node) { return MakeBody(node, catalog, builder); },
                           statement.body));
     literal_checks_ = statement.literal_checks;
+    plan_warnings_ = statement.warnings;
     advance_reads_ = statement.advance_reads;
     table_locks_ = catalog.table_locks();
     is_single_call_ = builder.MakesSingleCall();
@@ -132,6 +133,7 @@ class StatementRunner : public CompiledStatement {
       return repeated_time_plan_->Execute(context, sink);
     }
     WarningList& warnings = context.evaluation->warnings;
+    if (plan_warnings_.count() != 0) warnings.Append(plan_warnings_);
     const WarningList earlier_warnings = warnings;
     for (const plan::Expression& check : literal_checks_) {
       Value unused;
@@ -203,6 +205,7 @@ class StatementRunner : public CompiledStatement {
   FrameLayout layout_;
   StatementBodyPointer body_;
   std::vector<plan::Expression> literal_checks_;
+  WarningList plan_warnings_;
   std::vector<plan::Expression> advance_reads_;
   std::vector<plan::Expression> assumed_local_times_;
   CompiledStatementPointer repeated_time_plan_;

@@ -105,6 +105,8 @@ struct Statement {
   // Evaluated first, only for their errors. An invalid literal must fail the statement even if its
   // key range is empty, so that no row is compared with it.
   std::vector<Expression> literal_checks = {};
+  // Each execution reports these.
+  WarningList warnings = {};
   // Uncorrelated subqueries that are evaluated before the first write. Later uses get that result.
   std::vector<Expression> advance_reads = {};
   // The plan assumes that each of these is one instant in the session's time zone. A null element

@@ -4,6 +4,7 @@
 
 #include "binder/quotient_digits.h"
 #include "expression/operands/operand.h"
+#include "planner/migrations/legacy_collation_warning.h"
 #include "planner/slot_resolver.h"
 
 namespace twinleaf::planner {
@@ -102,7 +103,7 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
     TL_RETURN_IF_ERROR(AddFoundRowCount(query, body));
     required.insert(*body.found_row_count);
   }
-  return Finish(&body.root, std::move(required), {});
+  return Finish(*bound, &body.root, std::move(required), {});
 }
 
 Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
@@ -123,8 +124,9 @@ Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
   return OkStatus();
 }
 
-Status StatementPlanner::Finish(plan::NodePointer* root, SlotSet required,
-                                std::span<plan::WriteTarget> targets) {
+Status StatementPlanner::Finish(const LogicalQuery& query, plan::NodePointer* root,
+                                SlotSet required, std::span<plan::WriteTarget> targets) {
+  result_.statement.warnings = MakeLegacyCollationWarnings(query, logical_, targets);
   for (plan::WriteTarget& target : targets) {
     for (plan::Assignment& assignment : target.assignments) {
       TL_ASSIGN_OR_RETURN(assignment.value, planner_.LowerForAggregator(assignment.value));

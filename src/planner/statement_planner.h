@@ -66,9 +66,10 @@ class StatementPlanner {
   Status PlanModify(const LogicalQuery& query, plan::Modify modify);
   Status CheckSubqueryTables(const catalog::Table& target) const;
 
-  // statement_planner.cc. Completes `*root`, a part of `result_`, which must write `required` and
-  // what the assignments of `targets` read.
-  Status Finish(plan::NodePointer* root, SlotSet required, std::span<plan::WriteTarget> targets);
+  // statement_planner.cc. Completes `*root`, the plan of `query` in `result_`, which must write
+  // `required` and what the assignments of `targets` read.
+  Status Finish(const LogicalQuery& query, plan::NodePointer* root, SlotSet required,
+                std::span<plan::WriteTarget> targets);
 
   Status PlanSelect(const sql::Query& query, bool is_for_variables, bool counts_found_rows);
   // Makes `body` count the rows of `query` without its LIMIT first, in the same snapshot.

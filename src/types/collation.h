@@ -85,22 +85,9 @@ std::optional<Collation> FindCollationById(uint64_t id);
 // The only lookup that returns a legacy collation.
 std::optional<Collation> FindCollationByStoredId(uint64_t id);
 inline uint16_t GetMysqlId(Collation collation) { return static_cast<uint16_t>(collation) % 1000; }
-// Returns whether `legacy` is the legacy collation that `successor` replaces.
-inline bool IsLegacyVersionOf(Collation legacy, Collation successor) {
-  return legacy < successor && GetMysqlId(legacy) == GetMysqlId(successor);
-}
-// These return `collation` itself if it has no other version.
-inline Collation GetLegacyVersion(Collation collation) {
-  return static_cast<Collation>(GetMysqlId(collation));
-}
+// Returns the successor of a legacy `collation`, and any other one itself.
 inline Collation GetCurrentVersion(Collation collation) {
   return FindCollationById(GetMysqlId(collation)).value_or(collation);
-}
-// Returns whether the two are versions of one collation that disagree on which texts are equal.
-// Those of latin1_bin differ only in their order.
-inline bool AreDifferentVersions(Collation left, Collation right) {
-  return left != right && GetMysqlId(left) == GetMysqlId(right) &&
-         GetLegacyVersion(left) != Collation::kLegacyLatin1Bin;
 }
 bool IsCaseSensitive(Collation collation);
 // Returns whether `collation` distinguishes all characters.

@@ -9,8 +9,8 @@
 
 #include "base/check.h"
 #include "types/character_map.h"
-#include "types/icu_weights.h"
 #include "types/latin1.h"
+#include "types/migrations/icu_weights.h"
 
 namespace twinleaf {
 namespace {

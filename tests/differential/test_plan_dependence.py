@@ -1,5 +1,7 @@
 """Statements for which MySQL's answer depends on its plan. Twinleaf always gives the same one."""
 
+from dataclasses import dataclass
+
 import pytest
 
 from tests.cluster.harness import query
@@ -7,19 +9,35 @@ from tests.differential.outcome import connect
 
 SETUP = [
     "CREATE TABLE a (id INT PRIMARY KEY, k INT, n INT, copy INT, day DATE, note TEXT, KEY (k))",
-    "CREATE TABLE b (id INT PRIMARY KEY, k INT, KEY (k))",
+    "CREATE TABLE b (id INT PRIMARY KEY, k INT, total INT, KEY (k))",
     "INSERT INTO a VALUES (1, 1, 10, 0, '2024-02-20', '2024-02-20 10:00:00')",
-    "INSERT INTO b VALUES (1, 1), (7, 7)",
+    "INSERT INTO b (id, k) VALUES (1, 1), (7, 7)",
     "CREATE TABLE levels (id INT PRIMARY KEY, e ENUM('low', 'high'))",
     "INSERT INTO levels VALUES (1, 'low'), (7, 'high')",
+    "SET @count = 0",
 ]
 ADD_ROWS = "INSERT INTO a (id, k) VALUES " + ", ".join(f"({n}, {n})" for n in range(10, 500))
+# Its order by `k` is the reverse of that by `id`.
+REVERSE_KEYS = "UPDATE b SET k = -id"
 UPSERT = "INSERT INTO a (id) SELECT id FROM b ORDER BY id DESC ON DUPLICATE KEY UPDATE copy = "
 READ_COPY = "SELECT copy FROM a WHERE id = 1"
-# The statements, a text for "{}" that changes only MySQL's plan, and MySQL's answers without and
-# with that text.
+READ_TOTAL = "SELECT total FROM b WHERE id = 1"
+
+
+@dataclass
+class Case:
+    """An answer is the first value of the last row of the last statement."""
+
+    statements: list[str]
+    # The text for "{}" in `statements` that changes only MySQL's plan.
+    plan_change: str
+    # Without and with that text.
+    mysql_answers: list[int]
+    twinleaf_answer: int
+
+
 CASES = {
-    "joined_update": (
+    "joined_update_of_one_table": Case(
         [
             "{}",
             "ANALYZE TABLE a, b",
@@ -28,65 +46,124 @@ CASES = {
         ],
         ADD_ROWS,
         [11, 10],
+        11,
     ),
-    "upsert": (
+    "inner_joined_update": Case(
+        ["UPDATE {} a JOIN b USING (id) SET n = n + 1, total = n", READ_TOTAL],
+        "/*+ JOIN_ORDER(b, a) */",
+        [11, 10],
+        10,
+    ),
+    "outer_joined_update_of_a_range": Case(
+        ["UPDATE a {} LEFT JOIN b USING (id) SET n = n + 1, total = n WHERE a.id > 0", READ_TOTAL],
+        "IGNORE INDEX (PRIMARY)",
+        [10, 11],
+        10,
+    ),
+    "joined_read_before_assignment": Case(
+        ["UPDATE {} a JOIN b USING (id) SET total = n, n = 0", READ_TOTAL],
+        "/*+ JOIN_ORDER(b, a) */",
+        [0, 10],
+        10,
+    ),
+    "upsert": Case(
         [UPSERT + "(SELECT MAX(id) + COUNT(*) FROM a x {})", READ_COPY],
         "IGNORE INDEX (PRIMARY, k)",
         [3, 9],
+        9,
     ),
-    "date_and_text": (
-        ["SELECT day = note FROM a {} WHERE id = 1"],
+    "date_and_text": Case(
+        ["SELECT day = note FROM a {} WHERE id = 1"], "IGNORE INDEX (PRIMARY)", [0, 1], 0
+    ),
+    "date_and_computed_text": Case(
+        ["SELECT day = CONCAT(day, ' 10:00:00') FROM a {} WHERE id = 1"],
         "IGNORE INDEX (PRIMARY)",
         [0, 1],
+        0,
     ),
-    "rollup_enum": (
+    "date_joined_with_text": Case(
+        ["SELECT COUNT(*) FROM a JOIN a other {} ON a.day = other.note WHERE other.id = 1"],
+        "IGNORE INDEX (PRIMARY)",
+        [0, 1],
+        0,
+    ),
+    "condition_on_assigned_variable": Case(
+        ["SELECT @count := @count + 1 FROM b {} WHERE @count < 1 ORDER BY k"],
+        "IGNORE INDEX (k)",
+        [1, 2],
+        2,
+    ),
+    "row_number_of_groups": Case(
+        [REVERSE_KEYS, "SELECT ROW_NUMBER() OVER () FROM b {} GROUP BY k ORDER BY k"],
+        "IGNORE INDEX (k)",
+        [2, 1],
+        2,
+    ),
+    "row_number_with_distinct": Case(
+        [REVERSE_KEYS, "SELECT DISTINCT ROW_NUMBER() OVER (), k FROM b {} ORDER BY k"],
+        "IGNORE INDEX (k)",
+        [2, 1],
+        2,
+    ),
+    "row_number_of_a_join": Case(
+        [
+            REVERSE_KEYS,
+            "SELECT {} ROW_NUMBER() OVER (), b.total FROM b JOIN b c USING (id) ORDER BY c.k",
+        ],
+        "/*+ JOIN_ORDER(c, b) */",
+        [1, 2],
+        2,
+    ),
+    "rollup_enum": Case(
         [
             "SELECT COUNT(*) FROM (SELECT /*+ JOIN_PREFIX({} levels) */ e FROM levels "
             "JOIN b USING (id) GROUP BY e WITH ROLLUP HAVING e = 2) d"
         ],
         "b,",
         [1, 0],
+        1,
     ),
-    "maximum_enum": (
+    "maximum_enum": Case(
         ["SELECT COUNT(*) FROM (SELECT MAX(e) m FROM levels GROUP BY id {} HAVING m = 1) d"],
         "+ 0",
         [0, 1],
+        0,
     ),
-    "having_alias": (
+    "having_alias": Case(
         [
             "SELECT COUNT(*) FROM (SELECT {} SUM(n) + 1 n FROM (SELECT k + 0 n FROM b) d "
             "GROUP BY d.n HAVING n > 1) g"
         ],
         "/*+ NO_MERGE(d) */",
         [2, 1],
+        2,
+    ),
+    "view_with_uuid": Case(
+        [
+            "CREATE VIEW v AS SELECT id, UUID() AS token FROM a",
+            "SELECT COUNT(DISTINCT (SELECT {} token FROM v WHERE v.id = SIGN(b.id))) FROM b",
+        ],
+        "/*+ NO_MERGE(v) */",
+        [2, 1],
+        2,
     ),
 }
-TWINLEAF_ANSWERS = {
-    "joined_update": 11,
-    "upsert": 9,
-    "date_and_text": 0,
-    "rollup_enum": 1,
-    "maximum_enum": 0,
-    "having_alias": 2,
-}
 
 
-def collect_answers(port: int, case: str) -> list[int]:
-    statements, plan_change, _ = CASES[case]
+def collect_answers(port: int, case: Case) -> list[int]:
     answers = []
     with connect(port) as connection:
-        for text in ("", plan_change):
+        for text in ("", case.plan_change):
             query(connection, "CREATE DATABASE plan_dependence CHARSET utf8mb4")
             connection.select_db("plan_dependence")
-            for sql in filter(None, [*SETUP, *(sql.format(text) for sql in statements)]):
+            for sql in filter(None, [*SETUP, *(sql.format(text) for sql in case.statements)]):
                 rows = query(connection, sql)
-            answers.append(int(rows[0][0]))
+            answers.append(int(rows[-1][0]))
             query(connection, "DROP DATABASE plan_dependence")
     return answers
 
 
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize("case", CASES.values(), ids=CASES)
 def test_only_the_answer_of_mysql_depends_on_its_plan(case, mysql_port, cluster):
-    expected = CASES[case][2]
-    assert collect_answers(mysql_port, case) == expected
-    assert collect_answers(cluster.mysql_ports[0], case) == [TWINLEAF_ANSWERS[case]] * 2
+    assert collect_answers(mysql_port, case) == case.mysql_answers
+    assert collect_answers(cluster.mysql_ports[0], case) == [case.twinleaf_answer] * 2

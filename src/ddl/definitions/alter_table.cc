@@ -15,6 +15,7 @@
 #include "ddl/names.h"
 #include "sql/formatter.h"
 #include "types/format.h"
+#include "types/migrations/legacy_collations.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -119,8 +120,6 @@ class Alteration {
     NormalizeIndexes(table_);
     KeepUniqueKeyOrder();
     TL_RETURN_IF_ERROR(ValidateDefinitions());
-    TL_RETURN_IF_ERROR(CheckConversionOrder(table_));
-    for (const auto& [id, child] : children_) TL_RETURN_IF_ERROR(CheckConversionOrder(child));
     if (drops_key_column_) {
       PlanReplacement(
           transition_,
@@ -438,9 +437,10 @@ class Alteration {
       TL_RETURN_IF_ERROR(UpdateDefault(position));
     }
     TL_RETURN_IF_ERROR(UpdateReferences(table_).status());
+    std::set<TableId> child_ids;
     for (const auto& [child, key] : builder_.catalog().GetReferencingKeys(old_)) {
-      if (child->id == old_.id || children_.contains(child->id)) continue;
-      Table& updated_child = children_[child->id] = *child;
+      if (child->id == old_.id || !child_ids.insert(child->id).second) continue;
+      Table updated_child = *child;
       TL_ASSIGN_OR_RETURN(const bool is_changed, UpdateReferences(updated_child));
       if (!is_changed) continue;
       TL_RETURN_IF_ERROR(builder_.LockTable(*child));
@@ -560,27 +560,6 @@ class Alteration {
                      dropped_index_name_);
   }
 
-  // Only the job of `child` verifies that its rows keep their parents under the current weights.
-  Status CheckConversionOrder(const Table& child) const {
-    for (const ForeignKey& key : child.foreign_keys) {
-      if (!key.References(table_) || !ValidateReference(child, key, table_).ok()) continue;
-      for (size_t i = 0; i < key.columns.size(); ++i) {
-        const Column& column = child.columns[key.columns[i]];
-        const auto source = transition_.converted_columns.find(
-            table_.columns[*table_.FindColumn(key.parent_columns[i])].id);
-        if (!HasLegacyEquality(column.type) || source == transition_.converted_columns.end() ||
-            !HasLegacyEquality(old_.columns[*old_.FindColumnById(source->second)].type)) {
-          continue;
-        }
-        return MakeError(errors::kIncompatibleReference,
-                         "Referencing column '{}' in foreign key constraint '{}' has the collation "
-                         "weights of release 0.2.0; convert its table '{}' first",
-                         column.name, key.name, child.name);
-      }
-    }
-    return OkStatus();
-  }
-
   const sql::AlterTable& statement_;
   const std::optional<uint64_t> highest_value_;  // See PlanChangeWithNumbering().
   ChangeBuilder& builder_;
@@ -588,8 +567,6 @@ class Alteration {
   const Table& old_;
   const DependencyGraph old_graph_;
   Table& table_;
-  // The other tables with a foreign key to this one, with the new names of its columns.
-  std::map<TableId, Table> children_;
   // The columns whose defaults the statement has written, with the new names.
   std::set<catalog::ColumnId> new_default_ids_;
   std::string dropped_index_name_;

@@ -11,6 +11,7 @@
 #include "ddl/names.h"
 #include "execution/write/transitional_columns.h"
 #include "sql/formatter.h"
+#include "types/migrations/legacy_collations.h"
 
 namespace twinleaf::ddl {
 namespace {

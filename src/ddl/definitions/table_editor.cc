@@ -10,6 +10,7 @@
 #include "ddl/names.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
+#include "types/migrations/legacy_collations.h"
 
 namespace twinleaf::ddl {
 namespace {

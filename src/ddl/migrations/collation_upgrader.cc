@@ -3,12 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <utility>
 
 #include "base/errors.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
+#include "ddl/migrations/prefix_indexes.h"
 #include "ddl/parallel.h"
 #include "io/await_callback.h"
 #include "topology/partition_rules.h"
@@ -24,17 +26,42 @@ std::string MakeFailureKey(const catalog::Table& table, uint32_t position) {
   return fmt::format("failed_upgrade/{}/{}", table.id, table.columns[position].id);
 }
 
-bool HasLegacyChild(const catalog::Catalog& catalog, const catalog::Table& table,
-                    uint32_t position) {
-  for (const auto& [child, key] : catalog.GetReferencingKeys(table)) {
-    for (size_t i = 0; i < key->columns.size(); ++i) {
-      if (table.FindColumn(key->parent_columns[i]) == position &&
-          HasLegacyEquality(child->columns[key->columns[i]].type)) {
-        return true;
+std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
+  if (upgrade.positions.empty())
+    return {fmt::format("failed_upgrade/{}/indexes", upgrade.table->id)};
+  std::vector<std::string> keys;
+  keys.reserve(upgrade.positions.size());
+  for (const uint32_t position : upgrade.positions)
+    keys.push_back(MakeFailureKey(*upgrade.table, position));
+  return keys;
+}
+
+// Collects the legacy columns that reference the one at `position`, directly or through others.
+void CollectLegacyChildren(const catalog::Catalog& catalog, const catalog::Table& table,
+                           uint32_t position, std::set<const catalog::Column*>* children) {
+  std::vector<std::pair<const catalog::Table*, uint32_t>> parents = {{&table, position}};
+  while (!parents.empty()) {
+    const auto [parent, parent_position] = parents.back();
+    parents.pop_back();
+    for (const auto& [child, key] : catalog.GetReferencingKeys(*parent)) {
+      for (size_t i = 0; i < key->columns.size(); ++i) {
+        const catalog::Column& column = child->columns[key->columns[i]];
+        if (parent->FindColumn(key->parent_columns[i]) == parent_position &&
+            HasLegacyEquality(column.type) && children->insert(&column).second) {
+          parents.emplace_back(child.get(), key->columns[i]);
+        }
       }
     }
   }
-  return false;
+}
+
+// A child that differs from its parent would fail the jobs of both, and a failed job is not
+// repeated. So a parent waits for its children, unless it is one of them.
+bool WaitsForChild(const catalog::Catalog& catalog, const catalog::Table& table,
+                   uint32_t position) {
+  std::set<const catalog::Column*> children;
+  CollectLegacyChildren(catalog, table, position, &children);
+  return !children.empty() && !children.contains(&table.columns[position]);
 }
 
 bool HasValidSuccessor(const catalog::Column& column) {
@@ -66,7 +93,7 @@ std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& cata
       if (column.is_hidden || column.type.collation == GetCurrentVersion(column.type.collation) ||
           state.entries().contains(MakeFailureKey(*table, position)) ||
           colliding_scopes.contains({table->database, column.type.collation}) ||
-          !HasValidSuccessor(column) || HasLegacyChild(catalog, *table, position)) {
+          !HasValidSuccessor(column) || WaitsForChild(catalog, *table, position)) {
         continue;
       }
       if (!DependsOnWeights(*table, position)) {
@@ -79,6 +106,9 @@ std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& cata
     }
     if (!in_place.positions.empty()) upgrades.push_back(std::move(in_place));
     if (!keys.positions.empty()) upgrades.push_back(std::move(keys));
+    const CollationUpgrade indexes{.table = table, .rewrites_rows = true};
+    if (HasLegacyPrefixIndex(*table) && !state.entries().contains(ListFailureKeys(indexes)[0]))
+      upgrades.push_back(indexes);
   }
   std::ranges::stable_sort(upgrades, {}, &CollationUpgrade::rewrites_rows);
   return upgrades;
@@ -90,11 +120,11 @@ Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder) {
   builder.DescribeJob(kOperation, {table.database, table.name});
   Job& job = builder.job();
   job.set_table_id(table.id);
-  TL_RETURN_IF_ERROR(PlanCurrentWeights(upgrade.table, upgrade.positions, builder));
+  TL_RETURN_IF_ERROR(upgrade.positions.empty()
+                         ? PlanPrefixIndexRebuild(upgrade.table, builder)
+                         : PlanCurrentWeights(upgrade.table, upgrade.positions, builder));
   for (Step& step : *job.mutable_rollback_steps()) {
-    for (const uint32_t position : upgrade.positions) {
-      (*step.mutable_puts())[MakeFailureKey(table, position)] = "1";
-    }
+    for (const std::string& key : ListFailureKeys(upgrade)) (*step.mutable_puts())[key] = "1";
   }
   return builder.FinishJob();
 }
@@ -208,9 +238,7 @@ Status CollationUpgrader::StartNextJob() {
     } else {
       spdlog::warn("Table {:?} keeps legacy collations: {:?}",
                    upgrade.table->database + "." + upgrade.table->name, GetMessage(status));
-      for (const uint32_t position : upgrade.positions) {
-        builder.editor().PutEntry(MakeFailureKey(*upgrade.table, position), "1");
-      }
+      for (const std::string& key : ListFailureKeys(upgrade)) builder.editor().PutEntry(key, "1");
     }
     return store_.Submit(builder.editor());
   }

@@ -14,10 +14,11 @@
 #include "io/fiber.h"
 
 // Gives the columns with a legacy collation the weights of MySQL, by ordinary schema jobs. See
-// journal/bugs/open/legacy-collation-weights.md.
+// journal/bugs/fixed/sql/legacy-collation-weights.md.
 namespace twinleaf::ddl {
 
 // The columns of one job: all that need no work on rows, all of the table's keys, or one other.
+// Without `positions`, the job rebuilds the table's legacy prefix indexes.
 struct CollationUpgrade {
   catalog::TablePointer table;
   std::vector<uint32_t> positions;

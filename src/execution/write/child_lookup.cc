@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "execution/migrations/legacy_collations.h"
 #include "execution/operator_builder.h"
 #include "execution/row_buffer.h"
 #include "execution/table_codec.h"
@@ -82,15 +83,7 @@ StatusOr<std::unique_ptr<const ChildLookup>> ChildLookup::Create(
     const auto column = expression::MakeColumn(key_size + position, child->columns[position].type);
     TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
                         expression::MakeCall(FunctionId::kEqual, {column, key_values.back()}));
-    // That comparison has the legacy weights. See ParentLink::compares_both_weights.
-    if (DataType type = column->type();
-        AreDifferentVersions(type.collation, key_types[slot].collation)) {
-      type.collation = GetCurrentVersion(type.collation);
-      TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
-                          expression::MakeCall(FunctionId::kEqual,
-                                               {expression::MakeColumn(key_size + position, type),
-                                                expression::MakeColumn(slot, type)}));
-    }
+    TL_RETURN_IF_ERROR(AddCurrentEquality(*column, *key_values.back(), &conditions));
   }
 
   plan::Scan scan{

@@ -163,8 +163,9 @@ class InsertBody : public StatementBody {
     }
 
     if (node_.writes_parents_first && frame.statement()->foreign_key_checks) {
-      TL_ASSIGN_OR_RETURN(std::vector<size_t> order,
-                          OrderParentsFirst(*node_.target.table, rows.values, frame));
+      TL_ASSIGN_OR_RETURN(
+          std::vector<size_t> order,
+          OrderParentsFirst(*node_.target.table, rows.values, node_.is_ignore, frame));
       TL_RETURN_IF_ERROR(rows.Reorder(std::move(order), frame));
     }
     const Status status = WriteRows(rows, frame, writer, entries, counts);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "execution/migrations/legacy_collations.h"
 #include "execution/statement.h"
 #include "execution/write/transitional_columns.h"
 #include "types/conversion.h"
@@ -71,23 +72,8 @@ std::optional<PartitionId> LocateParent(const ParentLink& link, const IndexCodec
   return partition == kEveryPartition ? partition : entries.ChooseReferenceCopy(partition);
 }
 
-// `parent_row` has the key of `child_row`. See ParentLink::compares_both_weights.
-bool MatchesByBothWeights(const ParentLink& link, RowView child_row, RowView parent_row) {
-  if (!link.compares_both_weights || link.parent_index == nullptr) return true;
-  const auto is_equal = [&](uint32_t child, uint32_t parent) {
-    const DataType& type = link.parent_index->table().columns[parent].type;
-    if (!type.IsString() || child_row[child] == parent_row[parent]) return true;
-    const auto compare = [&](Collation collation) {
-      return CompareStrings(child_row[child].GetString(), parent_row[parent].GetString(),
-                            collation);
-    };
-    return compare(GetLegacyVersion(type.collation)) == 0 &&
-           compare(GetCurrentVersion(type.collation)) == 0;
-  };
-  return std::ranges::equal(link.key->columns, link.parent_columns, is_equal);
-}
-
-// The same for ParentLink::conversions. A value that cannot be converted is refused elsewhere.
+// `parent_row` has the key of `child_row`. See ParentLink::conversions. A value that cannot be
+// converted is refused elsewhere.
 bool MatchesAfterConversion(const ParentLink& link, RowView child_row, RowView parent_row) {
   if (link.conversions.empty() || link.parent_index == nullptr) return true;
   const catalog::Table& table = link.parent_index->table();
@@ -131,6 +117,25 @@ Status ShareFormerKey(const IndexCodec& index, PartitionId partition, Row row,
     if (exists) TL_RETURN_IF_ERROR(codec.DecodeValue(entries.value_buffer(), &row));
   }
   return OkStatus();
+}
+
+// Returns whether the update itself can change no child, so that the order does not matter.
+bool CanCheckChildrenFirst(const WritableTable& table, RowView old_row, RowView new_row) {
+  return std::ranges::all_of(table.children, [&](const ChildLink& link) {
+    return link.child != &table && link.key->state == catalog::SchemaState::kPublic &&
+           !HasCascade(link, old_row, new_row);
+  });
+}
+
+// Fails if `new_row` is a duplicate in an index before the one that `link` references.
+Status CheckEarlierIndexes(const WritableTable& table, const ChildLink& link, RowView old_row,
+                           RowView new_row, EntryWriter& entries) {
+  Row locator;
+  TL_ASSIGN_OR_RETURN(const IndexCodec* index,
+                      table.writer.FindDuplicate(new_row, old_row, entries, &locator));
+  if (index == nullptr || index - table.writer.codecs().data() >= link.parent_index_position)
+    return OkStatus();
+  return MakeErrorFromText(errors::kDuplicateEntry, index->FormatDuplicateMessage(new_row));
 }
 
 StatusOr<Value> GenerateValue(const Sequence& sequence, Frame& frame) {
@@ -185,6 +190,7 @@ bool HasCascade(const ChildLink& link, RowView old_row, RowView new_row) {
 
 Status RowWriter::WriteRow(const WritableTable& table, RowView old_row, RowView new_row,
                            bool has_generated_value) {
+  bool has_checked_children = false;
   if (old_row.empty()) {
     TL_RETURN_IF_ERROR(table.writer.InsertRow(new_row, has_generated_value, entries_));
   } else if (new_row.empty()) {
@@ -198,17 +204,23 @@ Status RowWriter::WriteRow(const WritableTable& table, RowView old_row, RowView 
                           GenerateValue({table.writer.table(), *position}, frame_));
       return WriteRow(table, old_row, numbered_row);
     }
+    // As in InnoDB, a child is then reported before a duplicate in the index that it references.
+    has_checked_children = checks_foreign_keys_ && cascade_depth_ == 0 &&
+                           CanCheckChildrenFirst(table, old_row, new_row);
+    if (has_checked_children)
+      TL_RETURN_IF_ERROR(ApplyActions(table, old_row, new_row, /*is_before_write=*/true));
     TL_RETURN_IF_ERROR(table.writer.UpdateRow(old_row, new_row, entries_));
   }
   if (!checks_foreign_keys_) return OkStatus();
   TL_RETURN_IF_ERROR(RequireParents(table, old_row, new_row, ParentCheck::kDeferred));
-  return ApplyActions(table, old_row, new_row, /*only_restricts=*/false);
+  if (has_checked_children) return OkStatus();
+  return ApplyActions(table, old_row, new_row, /*is_before_write=*/false);
 }
 
 Status RowWriter::CheckForeignKeys(const WritableTable& table, RowView old_row, RowView new_row) {
   if (!checks_foreign_keys_) return OkStatus();
   TL_RETURN_IF_ERROR(CheckParents(table, old_row, new_row));
-  return ApplyActions(table, old_row, new_row, /*only_restricts=*/true);
+  return ApplyActions(table, old_row, new_row, /*is_before_write=*/true);
 }
 
 Status RowWriter::CheckParents(const WritableTable& table, RowView old_row, RowView new_row) {
@@ -253,7 +265,7 @@ Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, Ro
 }
 
 Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowView new_row,
-                               bool only_restricts) {
+                               bool is_before_write) {
   if (old_row.empty()) return OkStatus();
   for (const ChildLink& link : table.children) {
     // A key that can still be rolled back must not change rows, or make IGNORE skip one.
@@ -262,11 +274,11 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
         IsCascading(new_row.empty() ? link.key->on_delete : link.key->on_update);
     const bool is_cascading = is_public && has_action;
     const auto make_error = [&] {
-      return is_public || !(has_action || only_restricts || may_skip_row_)
+      return is_public || !(has_action || is_before_write || may_skip_row_)
                  ? MakeErrorFromText(errors::kRowIsReferenced, link.violation_message)
                  : MakeUnfinishedChangeError(link.child->writer.table(), link.violation_message);
     };
-    if ((is_cascading && only_restricts) || HasNull(link.parent_columns, old_row) ||
+    if ((is_cascading && is_before_write) || HasNull(link.parent_columns, old_row) ||
         (!new_row.empty() && AreColumnsEqual(link.parent_columns, old_row, new_row))) {
       continue;
     }
@@ -284,7 +296,10 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     }
     MemoryCharge charge(frame_.memory());
     TL_ASSIGN_OR_RETURN(const std::vector<Row> rows, link.probe->FindRows(old_key, frame_, charge));
-    if (!rows.empty()) return make_error();
+    if (rows.empty()) continue;
+    if (is_before_write && !new_row.empty())
+      TL_RETURN_IF_ERROR(CheckEarlierIndexes(table, link, old_row, new_row, entries_));
+    return make_error();
   }
   return OkStatus();
 }

@@ -55,9 +55,9 @@ class RowWriter {
  private:
   Status RequireParents(const WritableTable& table, RowView old_row, RowView new_row,
                         ParentCheck check);
-  // With `only_restricts`, skips the cascading actions.
+  // With `is_before_write`, skips the cascading actions.
   Status ApplyActions(const WritableTable& table, RowView old_row, RowView new_row,
-                      bool only_restricts);
+                      bool is_before_write);
   Status Cascade(const ChildLink& link, const catalog::Table& parent, RowView old_key,
                  RowView new_row);
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <tuple>
 
+#include "execution/migrations/legacy_collations.h"
 #include "execution/recovery/move_record.h"
 #include "execution/write/transitional_columns.h"
 #include "types/utf8.h"
@@ -69,31 +70,6 @@ bool LacksShadowKey(const catalog::Index& index, RowView row) {
 bool HaveDifferentKeys(const IndexCodec& codec, RowView left, RowView right) {
   return !AreColumnsEqual(codec.index().columns, left, right) ||
          !AreColumnsEqual(codec.routing_columns(), left, right);
-}
-
-// Fails if `row` is a duplicate of `existing_row` only by the weights of a legacy collation. The
-// index cannot hold both, and merging or skipping the row would lose it.
-Status CheckLegacyDuplicate(const IndexCodec& codec, RowView row, RowView existing_row) {
-  for (const catalog::IndexColumn& part : codec.index().columns) {
-    const catalog::Column& column = codec.table().columns[part.position];
-    const Value& value = row[part.position];
-    const Value& existing = existing_row[part.position];
-    if (existing.kind() != ValueKind::kString || value == existing) continue;
-    const auto get_key_text = [&](const Value& text) {
-      return part.prefix_length == 0
-                 ? text.GetString()
-                 : text.GetString().substr(0, GetPrefixSize(text.GetString(), part.prefix_length));
-    };
-    const Collation current = *FindCollationById(GetMysqlId(column.type.collation));
-    if (current == column.type.collation ||
-        CompareStrings(get_key_text(value), get_key_text(existing), current) == 0)
-      continue;
-    return MakeUnsupportedError(fmt::format(
-        "both {:.64} and {:.64} in column {}, which has the collation weights of release 0.2.0; "
-        "convert its table with ALTER TABLE ... CONVERT TO CHARACTER SET",
-        value.GetString(), existing.GetString(), column.name));
-  }
-  return OkStatus();
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "execution/write/transitional_columns.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -123,6 +125,16 @@ Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
   }
   return ConvertThrough(old_type, GetIntermediateType(old_type, new_type), new_type, target,
                         context, value);
+}
+
+const catalog::Column* FindConvertedColumn(const catalog::Table& table,
+                                           const catalog::Column& column) {
+  const auto found = std::ranges::find_if(table.columns, [&](const catalog::Column& other) {
+    return other.generation_expression &&
+           *other.generation_expression ==
+               fmt::format("`{}`", absl::StrReplaceAll(column.name, {{"`", "``"}}));
+  });
+  return found == table.columns.end() ? nullptr : &*found;
 }
 
 bool CanSeparateEqualValues(const DataType& type, const DataType& left_type,

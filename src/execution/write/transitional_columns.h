@@ -25,6 +25,10 @@ inline constexpr std::string_view kPendingSequenceCheckName = "pending sequence 
 expression::EvaluationContext MakeChangeContext(const catalog::Table& table, WallTime now,
                                                 uint64_t random_state);
 
+// Returns the hidden column into which a schema job converts the visible `column`, or null.
+const catalog::Column* FindConvertedColumn(const catalog::Table& table,
+                                           const catalog::Column& column);
+
 // Like AssignToColumn(), with the rules by which MySQL's ALTER TABLE converts a stored value.
 Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
                           const AssignmentTarget& target, ConversionContext& context, Value* value);

@@ -1,12 +1,12 @@
 #include "execution/write/write_graph.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <optional>
 #include <utility>
 
+#include "execution/migrations/legacy_collations.h"
 #include "execution/write/transitional_columns.h"
 
 namespace twinleaf::execution {
@@ -78,17 +78,6 @@ const IndexCodec* FindParentIndex(const TableWriter& parent, const std::vector<u
   return nullptr;
 }
 
-// Returns the hidden column into which a schema job converts the visible `column`, or null.
-const catalog::Column* FindConvertedColumn(const catalog::Table& table,
-                                           const catalog::Column& column) {
-  const auto found = std::ranges::find_if(table.columns, [&](const catalog::Column& other) {
-    return other.generation_expression &&
-           *other.generation_expression ==
-               fmt::format("`{}`", absl::StrReplaceAll(column.name, {{"`", "``"}}));
-  });
-  return found == table.columns.end() ? nullptr : &*found;
-}
-
 // `link` leads from `table` to itself.
 void AddConversions(const catalog::Table& table, ParentLink& link) {
   for (size_t i = 0; i < link.parent_columns.size(); ++i) {
@@ -101,26 +90,6 @@ void AddConversions(const catalog::Table& table, ParentLink& link) {
       link.conversions.push_back({i, child, parent});
     }
   }
-}
-
-// Returns whether a schema job replaces the legacy collation of `column`, which is visible.
-bool IsChangingWeights(const catalog::Table& table, const catalog::Column& column) {
-  const catalog::Column* other = FindConvertedColumn(table, column);
-  return other != nullptr && AreDifferentVersions(other->type.collation, column.type.collation);
-}
-
-bool UsesBothWeights(const catalog::Table& child, const catalog::Table& parent,
-                     const ParentLink& link) {
-  for (size_t i = 0; i < link.parent_columns.size(); ++i) {
-    const catalog::Column& child_column = child.columns[link.key->columns[i]];
-    const catalog::Column& parent_column = parent.columns[link.parent_columns[i]];
-    if (!child_column.type.HasMembers() &&
-        (AreDifferentVersions(child_column.type.collation, parent_column.type.collation) ||
-         IsChangingWeights(child, child_column) || IsChangingWeights(parent, parent_column))) {
-      return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace
@@ -191,6 +160,7 @@ Status WriteGraph::LinkChildren(Vertex& vertex, const catalog::Catalog& catalog,
         .parent_columns = FindParentColumns(parent, key),
         .violation_message = FormatViolation("delete or update a parent", *reference.child, key)};
     if (link.parent_columns.empty()) continue;
+    link.parent_index_position = FindReferencedIndexPosition(parent, link.parent_columns);
     std::vector<DataType> key_types;
     key_types.reserve(link.parent_columns.size());
     for (const uint32_t position : link.parent_columns) {
@@ -212,7 +182,7 @@ Status WriteGraph::LinkChildren(Vertex& vertex, const catalog::Catalog& catalog,
   // A cascade can remove the rows that would restrict a later key. InnoDB goes through the parent's
   // indexes, and the keys of each by name.
   std::ranges::stable_sort(vertex.table.children, {}, [&](const ChildLink& link) {
-    return std::pair(FindReferencedIndexPosition(parent, link.parent_columns),
+    return std::pair(link.parent_index_position,
                      link.child->writer.table().database + '/' + link.key->name);
   });
   return OkStatus();

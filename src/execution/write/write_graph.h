@@ -52,6 +52,7 @@ struct ChildLink {
   const catalog::ForeignKey* key = nullptr;
   const WritableTable* child = nullptr;
   std::vector<uint32_t> parent_columns;
+  ptrdiff_t parent_index_position = 0;  // Of the index with `parent_columns`.
   // `lookup` exists if an action changes the child, and `probe` if one restricts.
   std::unique_ptr<const ChildLookup> lookup;
   std::unique_ptr<const ChildLookup> probe;

@@ -8,6 +8,7 @@
 #include "types/coercion.h"
 #include "types/format.h"
 #include "types/json.h"
+#include "types/migrations/legacy_collations.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <optional>
 
+#include "optimizer/migrations/legacy_key_ranges.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::optimizer {
@@ -75,32 +76,19 @@ StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& 
       const Expression prefix,
       MakeCall(FunctionId::kRegexpSubstr, {pattern, make_string("^[0-9A-Za-z @.:/-]*")}));
   const CollationInfo& collation = GetCollationInfo(column.collation);
-  // In ICU's weights, a run of U+FFFF sorts after a single 0xff.
-  const uint32_t suffix_length = collation.weighting == Weighting::kIcuRoot
-                                     ? std::clamp<uint32_t>(column.length, 1, kMaxPaddedLength)
-                                     : 1;
+  const std::optional<uint32_t> legacy_length = GetLegacySuffixLength(column);
   TL_ASSIGN_OR_RETURN(
       const Expression upper,
-      MakeCall(FunctionId::kConcat, {prefix, make_string(std::string(suffix_length, '\xff'))}));
+      MakeCall(FunctionId::kConcat,
+               {prefix, make_string(std::string(legacy_length.value_or(1), '\xff'))}));
   if (!collation.pads_with_spaces) return Constraint{.lower = {{prefix}}, .upper = {{upper}}};
-  if (column.length > kMaxPaddedLength || collation.weighting == Weighting::kIcuRoot)
-    return Constraint{.upper = {{upper}}};
+  if (column.length > kMaxPaddedLength || legacy_length) return Constraint{.upper = {{upper}}};
   // With PAD SPACE, a prefix sorts after its continuations with characters below the space.
   const std::string lowest_character(1, collation.weighting >= Weighting::kUca400 ? '\t' : '\0');
   TL_ASSIGN_OR_RETURN(const Expression lower,
                       MakeCall(FunctionId::kRpad, {prefix, MakeConstant(Value::Int(column.length)),
                                                    make_string(lowest_character)}));
   return Constraint{.lower = {{lower}}, .upper = {{upper}}};
-}
-
-// Returns whether `column` is compared with `value` by the legacy version of its own collation. Its
-// index then omits only matches that MySQL does not have either, and a join must not become a scan
-// while the tables are converted one after the other.
-bool HasLegacyOperand(const Expression& column, const Expression& value) {
-  const StatusOr<DataType> comparison = expression::GetComparisonType(*column, *value);
-  return column->type().IsString() &&
-         CanUseKey(column->type(), value->type(), /*is_range=*/false) && comparison.ok() &&
-         IsLegacyVersionOf(comparison->collation, column->type().collation);
 }
 
 class RangeFinder {

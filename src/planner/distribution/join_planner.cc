@@ -27,6 +27,12 @@ bool RouteReadsAny(const plan::Route& route, const SlotSet& slots) {
   });
 }
 
+bool RunsForEachLookup(const Source& source) {
+  return (source.query != nullptr && source.query->runs_for_each_lookup) ||
+         std::ranges::any_of(source.group.sources,
+                             [](const SourcePointer& inner) { return RunsForEachLookup(*inner); });
+}
+
 }  // namespace
 
 StatusOr<Stream> JoinPlanner::PlanGroup(JoinGroup group, const optimizer::OrderRequest& order,
@@ -77,8 +83,7 @@ StatusOr<Stream> JoinPlanner::JoinSource(Stream left, const JoinStep& step) {
   const double row_count = left.row_count * step.match_count;
   double cost = left.cost + right.cost;
   bool is_hashed = true;
-  const bool needs_lookups =
-      step.source.query != nullptr && step.source.query->runs_for_each_lookup;
+  const bool needs_lookups = RunsForEachLookup(step.source);
   if (needs_lookups || (!links.empty() && (step.source.kind == Source::Kind::kTable ||
                                            (lookup_depth_ < kMaxLookupDepth &&
                                             statement_.volatile_call_count == 0)))) {

@@ -88,6 +88,18 @@ void OrderByScannedIndex(const SlotTable& slots, LogicalQuery& query) {
   }
 }
 
+// Returns whether the order of the rows of `query` is independent of the partitions.
+bool HasDefinedOrder(const LogicalQuery& query) {
+  const auto is_ordered = [](const SourcePointer& source) {
+    if (source->kind == Source::Kind::kDerived) return HasDefinedOrder(*source->query);
+    return source->kind == Source::Kind::kAppend &&
+           std::ranges::all_of(source->branches,
+                               [](const Branch& branch) { return HasDefinedOrder(*branch.query); });
+  };
+  return !query.order.empty() ||
+         (query.from.sources.size() <= 1 && std::ranges::all_of(query.from.sources, is_ordered));
+}
+
 bool ReadsVariable(const sql::Expression& node, std::string_view name) {
   return (node.kind == sql::Expression::Kind::kUserVariable &&
           catalog::AreNamesEqual(node.name, name)) ||
@@ -332,7 +344,7 @@ Status StatementPlanner::FinishInsert(JoinGroup rows, const ExpressionList& valu
     query.outputs.push_back({values[i], insert.proposed_row[i], {}});
   }
   TL_ASSIGN_OR_RETURN(insert.source, planner_.PlanRoot(query));
-  return Finish(&insert.source, {insert.proposed_row.begin(), insert.proposed_row.end()},
+  return Finish(query, &insert.source, {insert.proposed_row.begin(), insert.proposed_row.end()},
                 {&insert.target, 1});
 }
 
@@ -368,10 +380,11 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, query.get(), *insert));
   }
-  // Otherwise a parent may exist already, and an earlier write of it could fail or displace
-  // the first of two duplicates.
-  insert->writes_parents_first =
-      needs_order && !insert->is_ignore && insert->on_duplicate == plan::Insert::OnDuplicate::kFail;
+  // Otherwise a parent may exist already, and an earlier write of it could fail. If the rows have a
+  // defined order, IGNORE skips a child that precedes its parent.
+  insert->writes_parents_first = needs_order &&
+                                 insert->on_duplicate == plan::Insert::OnDuplicate::kFail &&
+                                 !(insert->is_ignore && HasDefinedOrder(*query));
   return FinishInsert({.sources = {MakeDerivedSource(query)}}, values, *insert);
 }
 
@@ -417,7 +430,7 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
   }
   values.slots = insert->proposed_row;
   insert->source = MakeNode(std::move(values));
-  return Finish(&insert->source, {}, {&insert->target, 1});
+  return Finish(/*query=*/{}, &insert->source, {}, {&insert->target, 1});
 }
 
 Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {

@@ -362,7 +362,7 @@ Status StatementPlanner::PlanModify(const LogicalQuery& query, plan::Modify modi
     }
   }
   auto& body = result_.statement.body.emplace<plan::Modify>(std::move(modify));
-  return Finish(&body.source, std::move(required), body.targets);
+  return Finish(query, &body.source, std::move(required), body.targets);
 }
 
 Status StatementPlanner::Plan(const sql::UpdateStatement& update) {

@@ -626,3 +626,19 @@ def test_update_by_a_prefix_key_locks_only_its_row(sessions):
     number = get_error_number(sessions[1], "SELECT n FROM users WHERE id = 2 FOR UPDATE NOWAIT")
     assert number in (0, LOCK_NOT_AVAILABLE)
     assert_known_bug_fixed(number == 0, "another row is locked")
+
+
+def test_search_of_a_unique_prefix_blocks_only_equal_texts(sessions):
+    run_statements(
+        sessions[0],
+        "CREATE TABLE handles (tenant INT, id INT, name TEXT, PRIMARY KEY (tenant, id), "
+        "UNIQUE name (tenant, name(5)), SHARD KEY (tenant))",
+        "INSERT INTO handles VALUES (1, 1, 'anna'), (1, 2, 'ann'), (1, 3, 'anton')",
+    )
+    search = "SELECT id FROM handles FORCE INDEX (name) WHERE tenant = 1 AND name = '{}' FOR UPDATE"
+    assert run_statements(sessions[0], "BEGIN", search.format("anna")) == [(1,)]
+    for name in ("ann", "anton", "bob"):
+        assert get_error_number(sessions[1], search.format(name) + " NOWAIT") == 0
+    equal_text = "\u200b" * 5 + "anna"
+    insertion = f"INSERT INTO handles VALUES (1, 4, '{equal_text}')"
+    assert get_error_number(sessions[1], "SET innodb_lock_wait_timeout = 1", insertion) == 1205

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ddl/migrations/collation_upgrader.h"
+#include "planner/planner.h"
+#include "sql/parser.h"
 #include "tests/support/stepped_database/stepped_database.h"
+#include "types/migrations/legacy_collations.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -45,6 +47,15 @@ class CollationUpgradeTest : public testing::Test {
                       "FOREIGN KEY (name) REFERENCES parent (name) ON DELETE CASCADE");
   }
 
+  void CreateLegacyCycle(std::string_view first_name, std::string_view second_name) {
+    CreateLegacyTable("a", "name VARCHAR(9) PRIMARY KEY");
+    CreateLegacyTable("b", "name VARCHAR(9) PRIMARY KEY");
+    Execute(fmt::format("INSERT INTO a VALUES ('{}')", first_name));
+    Execute(fmt::format("INSERT INTO b VALUES ('{}')", second_name));
+    Execute("ALTER TABLE a ADD FOREIGN KEY (name) REFERENCES b (name)");
+    Execute("ALTER TABLE b ADD FOREIGN KEY (name) REFERENCES a (name)");
+  }
+
   std::vector<CollationUpgrade> ListUpgrades() const {
     return ListCollationUpgrades(*database_.catalog(), database_.state());
   }
@@ -66,6 +77,16 @@ class CollationUpgradeTest : public testing::Test {
       }
     }
     return names;
+  }
+
+  std::vector<std::string> ListWarnings(std::string_view text) {
+    const StatusOr<planner::StatementPlan> plan =
+        planner::PlanStatement(sql::ParseStatement(text).value(),
+                               {.catalog = database_.catalog().get(), .database = "test"});
+    std::vector<std::string> messages;
+    for (const Warning& warning : plan.value().statement.warnings.stored())
+      messages.push_back(warning.message);
+    return messages;
   }
 
   test_support::SteppedDatabase database_{2};
@@ -130,7 +151,7 @@ TEST_F(CollationUpgradeTest, SeparatesNoChildFromItsParent) {
     return GetErrorNumber(fmt::format(
         "ALTER TABLE {} CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_unicode_ci", name));
   };
-  EXPECT_EQ(convert_table("parent"), 3780);
+  EXPECT_EQ(convert_table("parent"), 1452);
   EXPECT_EQ(convert_table("child"), 1452);
   Execute("UPDATE child SET name = 'sol'");
   EXPECT_EQ(convert_table("child"), 0);
@@ -180,14 +201,84 @@ TEST_F(CollationUpgradeTest, ConvertsATableThatReferencesItself) {
               ElementsAre(std::to_string(2 * id)));
 }
 
-// Expected failure: journal/bugs/open/legacy-collation-weights.md.
 TEST_F(CollationUpgradeTest, ConvertsACycleOfForeignKeys) {
-  CreateLegacyTable("a", "name VARCHAR(9) PRIMARY KEY");
-  CreateLegacyTable("b", "name VARCHAR(9) PRIMARY KEY");
-  Execute("ALTER TABLE a ADD FOREIGN KEY (name) REFERENCES b (name)");
-  Execute("ALTER TABLE b ADD FOREIGN KEY (name) REFERENCES a (name)");
-  const std::vector<std::string> legacy_columns = RunUpgrades();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(legacy_columns, IsEmpty()), "legacy_columns");
+  CreateLegacyCycle("sol", "SOL");
+  EXPECT_THAT(RunUpgrades([&] {
+                EXPECT_EQ(GetErrorNumber("INSERT INTO a VALUES ('x')"), 1452);
+                EXPECT_EQ(GetErrorNumber("DELETE FROM b"), 1451);
+              }),
+              IsEmpty());
+  EXPECT_THAT(Execute("SELECT * FROM a, b WHERE a.name = b.name"), ElementsAre("sol,SOL"));
+}
+
+TEST_F(CollationUpgradeTest, SeparatesNoRowsOfACycle) {
+  CreateLegacyCycle("sol", "søl");
+  EXPECT_THAT(RunUpgrades(), ElementsAre("a.name", "b.name"));
+}
+
+TEST_F(CollationUpgradeTest, EnforcesAForeignKeyWhileItsParentIsConvertedFirst) {
+  CreateLegacyParentAndChild();
+  Execute("INSERT INTO parent VALUES ('sol')");
+  ASSERT_EQ(
+      database_.StartJob("ALTER TABLE parent MODIFY name VARCHAR(9) COLLATE utf8mb4_unicode_ci"),
+      OkStatus());
+  for (int id = 1; database_.FindRunningJob() != nullptr; database_.AdvanceJob()) {
+    EXPECT_EQ(GetErrorNumber("INSERT INTO child VALUES (0, 'søl')"), 1452);
+    Execute(fmt::format("INSERT INTO child VALUES ({}, 'SOL')", id++));
+  }
+  Execute("INSERT INTO parent VALUES ('søl')");
+  Execute("DELETE FROM parent WHERE name = 'sol'");
+  EXPECT_THAT(Execute("SELECT id FROM child"), IsEmpty());
+}
+
+TEST_F(CollationUpgradeTest, WarnsWhileLegacyWeightsCanDecideAResult) {
+  CreateLegacyTable("t", "id INT PRIMARY KEY, name VARCHAR(9)");
+  const std::string_view affected_statements[] = {
+      "SELECT id FROM t WHERE name = 'sol'",
+      "SELECT DISTINCT * FROM t",
+      "SELECT name FROM t ORDER BY 1",
+      "SELECT COUNT(*) FROM t GROUP BY name",
+      "SELECT MAX(name) FROM t",
+      "SELECT RANK() OVER (PARTITION BY name) FROM t",
+      "SELECT name FROM t UNION SELECT 'sol'",
+      "SELECT 1 FROM t a LEFT JOIN t b USING (name)",
+      "SELECT 'sol' IN (SELECT name FROM t)",
+      "UPDATE t SET id = name LIKE 's%'",
+      "DELETE FROM t WHERE name > 'sol'",
+  };
+  for (const std::string_view text : affected_statements)
+    EXPECT_THAT(ListWarnings(text), ElementsAre(testing::HasSubstr("'test.t.name'"))) << text;
+  for (const std::string_view text :
+       {"SELECT * FROM t WHERE id = 1", "INSERT INTO t VALUES (1, 'sol')",
+        "UPDATE t SET name = 'sol'"})
+    EXPECT_THAT(ListWarnings(text), IsEmpty()) << text;
+  EXPECT_THAT(RunUpgrades(), IsEmpty());
+  for (const std::string_view text : affected_statements)
+    EXPECT_THAT(ListWarnings(text), IsEmpty()) << text;
+}
+
+TEST_F(CollationUpgradeTest, RebuildsAPrefixIndexThatTruncatesCharacters) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(20), KEY (name(3)))");
+  catalog::Table table = *database_.catalog()->FindTable("test", "t");
+  table.indexes[1].columns[0].truncates_sort_key = false;
+  ++table.version;
+  catalog::CatalogEditor editor(*database_.catalog());
+  editor.PutTable(table);
+  database_.Apply(editor);
+  int row_count = 0;
+  const auto insert_and_find = [&] {
+    Execute(fmt::format("INSERT INTO t VALUES ({}, '\u200b\u200b\u200bab')", ++row_count));
+    EXPECT_THAT(Execute("SELECT COUNT(*) FROM t FORCE INDEX (name) WHERE name = 'ab'"),
+                ElementsAre(std::to_string(row_count)));
+  };
+  insert_and_find();
+  EXPECT_THAT(RunUpgrades(insert_and_find), IsEmpty());
+  insert_and_find();
+  EXPECT_TRUE(database_.catalog()
+                  ->FindTable("test", "t")
+                  ->FindIndex("name")
+                  ->columns[0]
+                  .truncates_sort_key);
 }
 
 TEST(RewriteSpaceTest, RequiresTwiceTheDataOfAllShardsOnEachLeaf) {

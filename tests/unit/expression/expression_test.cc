@@ -32,7 +32,8 @@ TEST(CallCostTest, CoversTheExpansionOfAReplacement) {
   const Row arguments = {Value::String(std::string(10'000, 'a')), Value::String("a"),
                          Value::String(std::string(10'000, 'b'))};
   for (const char* name : {"replace", "regexp_replace"}) {
-    EXPECT_GT(EstimateCallCost(GetCostModel(name), arguments).work, 10'000'000) << name;
+    EXPECT_GT(EstimateCallCost(GetCostModel(FindFunctionId(name)), arguments).work, 10'000'000)
+        << name;
   }
 }
 

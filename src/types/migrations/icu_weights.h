@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_TYPES_ICU_WEIGHTS_H_
-#define TWINLEAF_TYPES_ICU_WEIGHTS_H_
+#ifndef TWINLEAF_TYPES_MIGRATIONS_ICU_WEIGHTS_H_
+#define TWINLEAF_TYPES_MIGRATIONS_ICU_WEIGHTS_H_
 
 #include <string>
 
@@ -15,4 +15,4 @@ std::string GetIcuRootWeight(char32_t character);
 
 }  // namespace twinleaf
 
-#endif  // TWINLEAF_TYPES_ICU_WEIGHTS_H_
+#endif  // TWINLEAF_TYPES_MIGRATIONS_ICU_WEIGHTS_H_

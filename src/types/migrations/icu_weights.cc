@@ -1,4 +1,4 @@
-#include "types/icu_weights.h"
+#include "types/migrations/icu_weights.h"
 
 #include <unicode/uchar.h>
 #include <unicode/ucol.h>

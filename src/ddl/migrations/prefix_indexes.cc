@@ -1,0 +1,39 @@
+#include "ddl/migrations/prefix_indexes.h"
+
+#include <algorithm>
+
+#include "ddl/definitions/transition.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+bool IsLegacyPrefixIndex(const catalog::Table& table, const catalog::Index& index) {
+  return !index.is_unique && &index != &table.GetPrimaryIndex() &&
+         index.state == catalog::SchemaState::kPublic &&
+         std::ranges::any_of(index.columns, [&](const catalog::IndexColumn& part) {
+           const Collation collation = table.columns[part.position].type.collation;
+           return part.prefix_length != 0 && !part.truncates_sort_key &&
+                  GetCollationInfo(collation).weighting >= Weighting::kIcuRoot;
+         });
+}
+
+}  // namespace
+
+bool HasLegacyPrefixIndex(const catalog::Table& table) {
+  return std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
+    return IsLegacyPrefixIndex(table, index);
+  });
+}
+
+Status PlanPrefixIndexRebuild(const catalog::TablePointer& table, ChangeBuilder& builder) {
+  TableTransition transition{table, *table};
+  for (catalog::Index& index : transition.new_table.indexes) {
+    if (!IsLegacyPrefixIndex(transition.new_table, index)) continue;
+    index.id = builder.AllocateId();
+    for (catalog::IndexColumn& part : index.columns)
+      part.truncates_sort_key = part.prefix_length != 0;
+  }
+  return PlanTransition(transition, builder);
+}
+
+}  // namespace twinleaf::ddl
