@@ -28,7 +28,7 @@ void InjectFault(Cluster& cluster, bool shifts_clocks) {
   const NodeId aggregator = Cluster::GetAggregatorId(random() % Cluster::kAggregatorCount);
   const NodeId node = random() % 2 == 0 ? leaf : aggregator;
   const Duration duration = simulator.DrawDuration(1ms, random() % 8 == 0 ? 2500ms : 60ms);
-  const auto toggle = [&](auto set_fault) {
+  const auto toggle = [&](const auto& set_fault) {
     set_fault(true);
     simulator.Schedule(duration, [set_fault] { set_fault(false); });
   };
