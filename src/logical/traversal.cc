@@ -61,4 +61,15 @@ void VisitAllNodes(const LogicalQuery& query, NodeVisitor visit) {
   VisitQueryNodes(query, visit, [](Source&) { return true; });
 }
 
+std::vector<Source*> ListTables(const LogicalQuery& query) {
+  std::vector<Source*> tables;
+  const auto add_table = [&](Source& source) {
+    if (source.kind == Source::Kind::kTable) tables.push_back(&source);
+    return true;
+  };
+  VisitQueryNodes(
+      query, [](const expression::Expression&) {}, add_table);
+  return tables;
+}
+
 }  // namespace twinleaf::logical

@@ -17,6 +17,9 @@ void VisitQueryNodes(const LogicalQuery& query, NodeVisitor visit, SourceFilter 
 // VisitQueryNodes() for all sources.
 void VisitAllNodes(const LogicalQuery& query, NodeVisitor visit);
 
+// Returns the stored tables of `query` and of its derived tables, but not those of subqueries.
+std::vector<Source*> ListTables(const LogicalQuery& query);
+
 }  // namespace twinleaf::logical
 
 #endif  // TWINLEAF_LOGICAL_TRAVERSAL_H_

@@ -204,6 +204,8 @@ struct Materialize {
   // All nodes with the same first slot use one buffer, although several subqueries contain them.
   // The planner sets `slots`. Only on the aggregator, and without `keys`.
   bool is_shared = false;
+  // If the rows take much memory, each start runs `input` instead. Requires `is_shared`.
+  bool can_repeat_input = false;
 };
 
 // Returns each input row once for each of `sets`, for an Aggregate by `keys` and `set_index`.

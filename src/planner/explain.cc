@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "logical/format.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::planner {
@@ -85,8 +86,7 @@ class Explainer {
     std::visit([&](const auto& body) { Describe(body); }, statement.body);
     for (size_t i = 0; i < statement.subqueries.size(); ++i) {
       const plan::Subquery& subquery = statement.subqueries[i];
-      constexpr std::string_view kKindNames[] = {"scalar", "exists", "any"};
-      AddLine(fmt::format("Subquery {} {}{}", i, kKindNames[static_cast<int>(subquery.kind)],
+      AddLine(fmt::format("Subquery {} {}{}", i, logical::GetKindName(subquery.kind),
                           FormatCondition("value", subquery.value)),
               {subquery.root});
     }
@@ -202,10 +202,8 @@ class Explainer {
     text += FormatCondition("filter", scan.filter);
     text += FormatCondition("last_key", scan.last_key);
     if (scan.lock) {
-      constexpr std::string_view kWaitNames[] = {"", " nowait", " skip locked"};
       text += scan.lock->is_acquired ? " lock=" : " before_lock=";
-      text += scan.lock->mode == access::LockMode::kShared ? "shared" : "exclusive";
-      text += kWaitNames[static_cast<int>(scan.lock->wait)];
+      text += logical::FormatRowLock(*scan.lock);
     }
     AddLine(text);
   }

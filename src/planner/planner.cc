@@ -38,13 +38,18 @@ Status PlanWith(const sql::Statement& statement, StatementPlanner& planner) {
       statement.node);
 }
 
-StatusOr<StatementPlan> PlanExplain(const sql::Statement& statement, const PlanContext& context) {
+StatusOr<StatementPlan> PlanExplain(const sql::ExplainStatement& explain,
+                                    const PlanContext& context) {
   StatementPlanner planner(context);
-  TL_RETURN_IF_ERROR(PlanWith(statement, planner));
+  std::vector<std::string> text;
+  if (explain.is_logical) planner.RecordLogicalPlan(&text);
+  TL_RETURN_IF_ERROR(PlanWith(*explain.statement, planner));
   StatementPlan explained = planner.TakePlan();
+  if (!explain.is_logical) text = ExplainPlan(explained.statement, planner.slots(), context);
+  if (text.empty()) text = {"Values"};  // INSERT ... VALUES has no query block.
   plan::Values lines{.slots = {0}};
   const DataType type = DataType::Text(kMediumTextLength).WithNullable(false);
-  for (const std::string& line : ExplainPlan(explained.statement, planner.slots(), context)) {
+  for (const std::string& line : text) {
     lines.rows.push_back({expression::MakeConstant(Value::String(line), type)});
   }
   StatementPlan result;
@@ -87,7 +92,7 @@ StatusOr<StatementPlan> PlanVariant(const sql::Statement& statement, const PlanC
 
 StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const PlanContext& context) {
   if (const auto* explain = std::get_if<sql::ExplainStatement>(&statement.node)) {
-    return PlanExplain(*explain->statement, context);
+    return PlanExplain(*explain, context);
   }
   TL_ASSIGN_OR_RETURN(StatementPlan plan,
                       PlanVariant(statement, context, /*has_repeated_times=*/false));

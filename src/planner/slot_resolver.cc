@@ -24,15 +24,11 @@ SlotSet Unite(SlotSet left, const SlotSet& right) {
 
 }  // namespace
 
-plan::NodePointer SlotResolver::ResolveRoot(const plan::NodePointer& root,
-                                            const SlotSet& required) {
-  plan::NodePointer resolved = root;
-  Resolve(resolved, required);
-  return resolved;
+Status SlotResolver::ResolveRoot(plan::NodePointer& root, const SlotSet& required) {
+  return Resolve(root, required).status();
 }
 
 StatusOr<std::vector<plan::Subquery>> SlotResolver::TakeSubqueries() {
-  TL_RETURN_IF_ERROR(status_);
   if (fragment_count_ * slots_.size() > kMaxFragmentSlotCount) {
     return MakeError(
         errors::kStatementTooLarge,
@@ -42,40 +38,45 @@ StatusOr<std::vector<plan::Subquery>> SlotResolver::TakeSubqueries() {
   return std::move(subqueries_);
 }
 
-void SlotResolver::ResolveExpression(Expression& value, SlotSet* read_slots) {
+Status SlotResolver::ResolveExpression(Expression& value, SlotSet* read_slots) {
   if (value != nullptr && value->HasAny(expression::kUsesSubqueries)) {
-    StatusOr<Expression> resolved = expression::Rewrite(value, [&](const Expression& node) {
-      return node->kind() == ExpressionKind::kSubquery ? ResolveSubquery(node) : nullptr;
-    });
-    status_.Update(resolved.status());
-    if (resolved.ok()) value = *std::move(resolved);
+    StatusOr<Expression> subquery = value;
+    const auto replace_subquery = [&](const Expression& node) {
+      if (!subquery.ok() || node->kind() != ExpressionKind::kSubquery) return Expression();
+      subquery = ResolveSubquery(node);
+      return subquery.value_or(node);
+    };
+    TL_ASSIGN_OR_RETURN(value, expression::Rewrite(value, replace_subquery));
+    TL_RETURN_IF_ERROR(subquery.status());
   }
   CollectSlots(value, read_slots);
+  return OkStatus();
 }
 
-Expression SlotResolver::ResolveSubquery(const Expression& node) {
+StatusOr<Expression> SlotResolver::ResolveSubquery(const Expression& node) {
   Expression& reference = resolved_references_[node->index()];
   if (reference != nullptr) return reference;
   plan::Subquery subquery = planned_subqueries_[node->index()];
   SlotSet read_slots;
-  ResolveExpression(subquery.value, &read_slots);
-  const Usage usage = ResolveInput(subquery.root, {}, read_slots);
+  TL_RETURN_IF_ERROR(ResolveExpression(subquery.value, &read_slots));
+  TL_ASSIGN_OR_RETURN(const Usage usage, ResolveInput(subquery.root, {}, read_slots));
   subqueries_.push_back(std::move(subquery));
   reference = expression::MakeSubquery(subqueries_.size() - 1, node->type(),
                                        slots_.MakeReferences(usage.outer), node->coercibility());
   return reference;
 }
 
-void SlotResolver::ResolveAggregate(expression::AggregatePtr& function, SlotSet* read_slots) {
+Status SlotResolver::ResolveAggregate(expression::AggregatePtr& function, SlotSet* read_slots) {
   expression::AggregateCall call = function->call();
-  for (Expression& argument : call.arguments) ResolveExpression(argument, read_slots);
-  for (auto& key : call.order_by) ResolveExpression(key.expression, read_slots);
-  StatusOr<expression::AggregatePtr> resolved = expression::MakeAggregate(std::move(call));
-  status_.Update(resolved.status());
-  if (resolved.ok()) function = *std::move(resolved);
+  for (Expression& argument : call.arguments)
+    TL_RETURN_IF_ERROR(ResolveExpression(argument, read_slots));
+  for (auto& key : call.order_by) TL_RETURN_IF_ERROR(ResolveExpression(key.expression, read_slots));
+  TL_ASSIGN_OR_RETURN(function, expression::MakeAggregate(std::move(call)));
+  return OkStatus();
 }
 
-SlotResolver::Usage SlotResolver::Resolve(plan::NodePointer& node, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::Resolve(plan::NodePointer& node,
+                                                    const SlotSet& required) {
   // A node can be part of several plans, so it is copied.
   auto copy = std::make_shared<plan::Node>(*node);
   node = copy;
@@ -83,9 +84,9 @@ SlotResolver::Usage SlotResolver::Resolve(plan::NodePointer& node, const SlotSet
                     copy->operation);
 }
 
-SlotResolver::Usage SlotResolver::ResolveInput(plan::NodePointer& input, SlotSet required,
-                                               const SlotSet& read_slots) {
-  Usage usage = Resolve(input, Unite(std::move(required), read_slots));
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveInput(plan::NodePointer& input, SlotSet required,
+                                                         const SlotSet& read_slots) {
+  TL_ASSIGN_OR_RETURN(Usage usage, Resolve(input, Unite(std::move(required), read_slots)));
   AddAll(Subtract(read_slots, usage.written), &usage.outer);
   return usage;
 }
@@ -101,52 +102,57 @@ SlotResolver::Usage SlotResolver::ResolveScan(std::vector<plan::ColumnSlot>& col
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Scan& scan, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Scan& scan,
+                                                             const SlotSet& required) {
   SlotSet read_slots;
-  ResolveExpression(scan.filter, &read_slots);
-  const auto resolve_ranges = [&](std::vector<plan::IndexRange>& ranges) {
+  TL_RETURN_IF_ERROR(ResolveExpression(scan.filter, &read_slots));
+  const auto resolve_ranges = [&](std::vector<plan::IndexRange>& ranges) -> Status {
     for (plan::IndexRange& range : ranges) {
-      for (plan::KeyValue& part : range.prefix) ResolveExpression(part.value, &read_slots);
-      if (range.lower) ResolveExpression(range.lower->value, &read_slots);
-      if (range.upper) ResolveExpression(range.upper->value, &read_slots);
-      for (Expression& value : range.excluded) ResolveExpression(value, &read_slots);
-      ResolveExpression(range.guard, &read_slots);
+      for (plan::KeyValue& part : range.prefix)
+        TL_RETURN_IF_ERROR(ResolveExpression(part.value, &read_slots));
+      if (range.lower) TL_RETURN_IF_ERROR(ResolveExpression(range.lower->value, &read_slots));
+      if (range.upper) TL_RETURN_IF_ERROR(ResolveExpression(range.upper->value, &read_slots));
+      for (Expression& value : range.excluded)
+        TL_RETURN_IF_ERROR(ResolveExpression(value, &read_slots));
+      TL_RETURN_IF_ERROR(ResolveExpression(range.guard, &read_slots));
     }
+    return OkStatus();
   };
-  resolve_ranges(scan.ranges);
+  TL_RETURN_IF_ERROR(resolve_ranges(scan.ranges));
   for (plan::IndexUnion& alternative : scan.alternatives) {
-    for (plan::IndexSearch& search : alternative) resolve_ranges(search.ranges);
+    for (plan::IndexSearch& search : alternative) TL_RETURN_IF_ERROR(resolve_ranges(search.ranges));
   }
-  ResolveExpression(scan.previous_key, &read_slots);
-  ResolveExpression(scan.last_key, &read_slots);
+  TL_RETURN_IF_ERROR(ResolveExpression(scan.previous_key, &read_slots));
+  TL_RETURN_IF_ERROR(ResolveExpression(scan.last_key, &read_slots));
   Usage usage = ResolveScan(scan.columns, required, read_slots);
   if (scan.key_slot) usage.written.insert(*scan.key_slot);
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::VirtualScan& scan,
-                                                   const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::VirtualScan& scan,
+                                                             const SlotSet& required) {
   SlotSet read_slots;
-  ResolveExpression(scan.filter, &read_slots);
+  TL_RETURN_IF_ERROR(ResolveExpression(scan.filter, &read_slots));
   return ResolveScan(scan.columns, required, read_slots);
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Values& values, const SlotSet&) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Values& values, const SlotSet&) {
   Usage usage{.written = {values.slots.begin(), values.slots.end()}};
   for (ExpressionList& row : values.rows) {
-    for (Expression& value : row) ResolveExpression(value, &usage.outer);
+    for (Expression& value : row) TL_RETURN_IF_ERROR(ResolveExpression(value, &usage.outer));
   }
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Filter& filter, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Filter& filter,
+                                                             const SlotSet& required) {
   SlotSet read_slots;
-  ResolveExpression(filter.condition, &read_slots);
+  TL_RETURN_IF_ERROR(ResolveExpression(filter.condition, &read_slots));
   return ResolveInput(filter.input, required, read_slots);
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Project& project,
-                                                   const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Project& project,
+                                                             const SlotSet& required) {
   SlotSet read_slots;
   SlotSet written;
   std::vector<plan::Computation> used;
@@ -164,23 +170,24 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Project& project,
         !may_have_effects(item->value)) {
       continue;
     }
-    ResolveExpression(item->value, &read_slots);
+    TL_RETURN_IF_ERROR(ResolveExpression(item->value, &read_slots));
     written.insert(item->slot);
     used.push_back(std::move(*item));
   }
   project.computations.assign(used.rbegin(), used.rend());
-  Usage usage =
-      ResolveInput(project.input, Subtract(required, written), Subtract(read_slots, written));
+  TL_ASSIGN_OR_RETURN(Usage usage, ResolveInput(project.input, Subtract(required, written),
+                                                Subtract(read_slots, written)));
   AddAll(written, &usage.written);
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Join& join, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Join& join,
+                                                             const SlotSet& required) {
   SlotSet read_slots;
-  ResolveExpression(join.condition, &read_slots);
-  const Usage right = ResolveInput(join.right, required, read_slots);
+  TL_RETURN_IF_ERROR(ResolveExpression(join.condition, &read_slots));
+  TL_ASSIGN_OR_RETURN(const Usage right, ResolveInput(join.right, required, read_slots));
   const SlotSet left_required = Unite(Subtract(required, right.written), right.outer);
-  Usage usage = ResolveInput(join.left, left_required, right.outer);
+  TL_ASSIGN_OR_RETURN(Usage usage, ResolveInput(join.left, left_required, right.outer));
   join.right_slots = ConvertToList(Intersect(required, right.written));
   if (join.batched_left_slots) {
     join.batched_left_slots = ConvertToList(Intersect(left_required, usage.written));
@@ -189,47 +196,48 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Join& join, const SlotS
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Materialize& materialize,
-                                                   const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Materialize& materialize,
+                                                             const SlotSet& required) {
   SlotSet build_slots;
   SlotSet probe_slots;
   for (plan::HashKey& key : materialize.keys) {
-    ResolveExpression(key.build, &build_slots);
-    ResolveExpression(key.probe, &probe_slots);
+    TL_RETURN_IF_ERROR(ResolveExpression(key.build, &build_slots));
+    TL_RETURN_IF_ERROR(ResolveExpression(key.probe, &probe_slots));
   }
   const SlotSet saved = materialize.is_shared
                             ? SlotSet(materialize.slots.begin(), materialize.slots.end())
                             : required;
-  const Usage input = ResolveInput(materialize.input, saved, build_slots);
+  TL_ASSIGN_OR_RETURN(const Usage input, ResolveInput(materialize.input, saved, build_slots));
   Usage usage{Intersect(saved, input.written), Unite(input.outer, probe_slots)};
   materialize.slots = ConvertToList(usage.written);
   materialize.dependencies = ConvertToList(input.outer);
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::GroupingSets& grouping,
-                                                   const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::GroupingSets& grouping,
+                                                             const SlotSet& required) {
   SlotSet written(grouping.keys.begin(), grouping.keys.end());
   written.insert(grouping.set_index);
-  Usage usage = ResolveInput(grouping.input, Subtract(required, written),
-                             {grouping.values.begin(), grouping.values.end()});
+  TL_ASSIGN_OR_RETURN(Usage usage, ResolveInput(grouping.input, Subtract(required, written),
+                                                {grouping.values.begin(), grouping.values.end()}));
   AddAll(written, &usage.written);
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Aggregate& aggregate,
-                                                   const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Aggregate& aggregate,
+                                                             const SlotSet& required) {
   const SlotSet keys(aggregate.keys.begin(), aggregate.keys.end());
   SlotSet results;
   SlotSet arguments;
   for (plan::AggregateOutput& output : aggregate.aggregates) {
     results.insert(output.slot);
-    ResolveAggregate(output.function, &arguments);
+    TL_RETURN_IF_ERROR(ResolveAggregate(output.function, &arguments));
   }
 
   const SlotSet others = Subtract(required, results);
-  Usage usage = ResolveInput(aggregate.input, others,
-                             Unite(keys, aggregate.MergesStates() ? results : arguments));
+  TL_ASSIGN_OR_RETURN(Usage usage,
+                      ResolveInput(aggregate.input, others,
+                                   Unite(keys, aggregate.MergesStates() ? results : arguments)));
   const SlotSet carried = Subtract(Intersect(others, usage.written), keys);
   // A key from an outer query is the same in all rows.
   std::erase_if(aggregate.keys, [&](Slot slot) { return !usage.written.contains(slot); });
@@ -238,68 +246,76 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Aggregate& aggregate,
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Sort& sort, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Sort& sort,
+                                                             const SlotSet& required) {
   SlotSet keys;
   AddKeys(sort.keys, &keys);
-  Usage usage = ResolveInput(sort.input, required, keys);
+  TL_ASSIGN_OR_RETURN(Usage usage, ResolveInput(sort.input, required, keys));
   usage.written = Intersect(Unite(required, keys), usage.written);
   sort.slots = ConvertToList(Unite(usage.written, keys));
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Limit& limit, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Limit& limit,
+                                                             const SlotSet& required) {
   return ResolveInput(
       limit.input, required,
       Unite({limit.group_keys.begin(), limit.group_keys.end()}, GetSlots(limit.limit.count)));
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Window& window, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Window& window,
+                                                             const SlotSet& required) {
   SlotSet read_slots(window.partition_keys.begin(), window.partition_keys.end());
   AddKeys(window.order_keys, &read_slots);
   SlotSet results;
   for (plan::WindowFunction& function : window.functions) {
     results.insert(function.slot);
-    if (function.aggregate) ResolveAggregate(function.aggregate, &read_slots);
-    for (Expression& argument : function.arguments) ResolveExpression(argument, &read_slots);
-    ResolveExpression(function.start.value, &read_slots);
-    ResolveExpression(function.end.value, &read_slots);
+    if (function.aggregate) TL_RETURN_IF_ERROR(ResolveAggregate(function.aggregate, &read_slots));
+    for (Expression& argument : function.arguments)
+      TL_RETURN_IF_ERROR(ResolveExpression(argument, &read_slots));
+    TL_RETURN_IF_ERROR(ResolveExpression(function.start.value, &read_slots));
+    TL_RETURN_IF_ERROR(ResolveExpression(function.end.value, &read_slots));
   }
-  Usage usage = ResolveInput(window.input, Subtract(required, results), read_slots);
+  TL_ASSIGN_OR_RETURN(Usage usage,
+                      ResolveInput(window.input, Subtract(required, results), read_slots));
   usage.written = Intersect(Unite(required, read_slots), usage.written);
   window.slots = ConvertToList(Unite(usage.written, read_slots));
   AddAll(results, &usage.written);
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Append& append, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Append& append,
+                                                             const SlotSet& required) {
   Usage usage;
   for (plan::NodePointer& input : append.inputs) {
-    const Usage branch = Resolve(input, required);
+    TL_ASSIGN_OR_RETURN(const Usage branch, Resolve(input, required));
     AddAll(Intersect(required, branch.written), &usage.written);
     AddAll(branch.outer, &usage.outer);
   }
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Recursion& recursion, const SlotSet&) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Recursion& recursion,
+                                                             const SlotSet&) {
   const SlotSet row(recursion.slots.begin(), recursion.slots.end());
-  Usage usage = Resolve(recursion.anchor, row);
-  AddAll(Subtract(Resolve(recursion.step, row).outer,
-                  {recursion.previous_slots.begin(), recursion.previous_slots.end()}),
+  TL_ASSIGN_OR_RETURN(Usage usage, Resolve(recursion.anchor, row));
+  TL_ASSIGN_OR_RETURN(const Usage step, Resolve(recursion.step, row));
+  AddAll(Subtract(step.outer, {recursion.previous_slots.begin(), recursion.previous_slots.end()}),
          &usage.outer);
   return usage;
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::EachPartition& each,
-                                                   const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::EachPartition& each,
+                                                             const SlotSet& required) {
   return Resolve(each.input, required);
 }
 
-SlotResolver::Usage SlotResolver::ResolveOperation(plan::Remote& remote, const SlotSet& required) {
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Remote& remote,
+                                                             const SlotSet& required) {
   ++fragment_count_;
   SlotSet outputs = required;
   AddKeys(remote.merge_keys, &outputs);
-  Usage usage = Resolve(remote.fragment, outputs);
+  TL_ASSIGN_OR_RETURN(Usage usage, Resolve(remote.fragment, outputs));
   usage.written = Intersect(outputs, usage.written);
   std::erase_if(remote.merge_keys,
                 [&](const plan::SortKey& key) { return !usage.written.contains(key.slot); });
@@ -310,12 +326,13 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Remote& remote, const S
     usage.outer.erase(remote.pagination->page_size);
   }
   for (ExpressionList& key : remote.route.keys) {
-    for (Expression& value : key) ResolveExpression(value, &usage.outer);
+    for (Expression& value : key) TL_RETURN_IF_ERROR(ResolveExpression(value, &usage.outer));
   }
   std::erase_if(remote.bindings, [&](const plan::Computation& binding) {
     return usage.outer.erase(binding.slot) == 0;
   });
-  for (plan::Computation& binding : remote.bindings) ResolveExpression(binding.value, &usage.outer);
+  for (plan::Computation& binding : remote.bindings)
+    TL_RETURN_IF_ERROR(ResolveExpression(binding.value, &usage.outer));
   return usage;
 }
 

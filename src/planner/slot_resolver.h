@@ -17,13 +17,13 @@ class SlotResolver {
   SlotResolver(const SlotTable& slots, std::span<const plan::Subquery> subqueries)
       : slots_(slots), planned_subqueries_(subqueries) {}
 
-  // Returns `root` as a plan that writes at least the slots `required`.
-  plan::NodePointer ResolveRoot(const plan::NodePointer& root, const SlotSet& required);
+  // Replaces `root` by a plan that writes at least the slots `required`.
+  Status ResolveRoot(plan::NodePointer& root, const SlotSet& required);
 
   // Renumbers the subqueries of `value`, which may be null, and adds the slots that it reads.
-  void ResolveExpression(Expression& value, SlotSet* read_slots);
+  Status ResolveExpression(Expression& value, SlotSet* read_slots);
 
-  // Returns the renumbered subqueries, or the first error of this pass.
+  // Returns the renumbered subqueries. Fails if the fragments are too large.
   StatusOr<std::vector<plan::Subquery>> TakeSubqueries();
 
  private:
@@ -32,37 +32,37 @@ class SlotResolver {
     SlotSet outer;  // Read, but written before the node starts.
   };
 
-  Usage Resolve(plan::NodePointer& node, const SlotSet& required);
+  StatusOr<Usage> Resolve(plan::NodePointer& node, const SlotSet& required);
   // Resolves the input of a node that reads `read_slots` from it.
-  Usage ResolveInput(plan::NodePointer& input, SlotSet required, const SlotSet& read_slots);
-  void ResolveAggregate(expression::AggregatePtr& function, SlotSet* read_slots);
-  Expression ResolveSubquery(const Expression& node);
+  StatusOr<Usage> ResolveInput(plan::NodePointer& input, SlotSet required,
+                               const SlotSet& read_slots);
+  Status ResolveAggregate(expression::AggregatePtr& function, SlotSet* read_slots);
+  StatusOr<Expression> ResolveSubquery(const Expression& node);
   Usage ResolveScan(std::vector<plan::ColumnSlot>& columns, const SlotSet& required,
                     const SlotSet& read_slots);
 
-  Usage ResolveOperation(plan::Scan& scan, const SlotSet& required);
-  Usage ResolveOperation(plan::VirtualScan& scan, const SlotSet& required);
-  Usage ResolveOperation(plan::Values& values, const SlotSet& required);
-  Usage ResolveOperation(plan::Filter& filter, const SlotSet& required);
-  Usage ResolveOperation(plan::Project& project, const SlotSet& required);
-  Usage ResolveOperation(plan::Join& join, const SlotSet& required);
-  Usage ResolveOperation(plan::Materialize& materialize, const SlotSet& required);
-  Usage ResolveOperation(plan::GroupingSets& grouping, const SlotSet& required);
-  Usage ResolveOperation(plan::Aggregate& aggregate, const SlotSet& required);
-  Usage ResolveOperation(plan::Sort& sort, const SlotSet& required);
-  Usage ResolveOperation(plan::Limit& limit, const SlotSet& required);
-  Usage ResolveOperation(plan::Window& window, const SlotSet& required);
-  Usage ResolveOperation(plan::Append& append, const SlotSet& required);
-  Usage ResolveOperation(plan::Recursion& recursion, const SlotSet& required);
-  Usage ResolveOperation(plan::EachPartition& each, const SlotSet& required);
-  Usage ResolveOperation(plan::Remote& remote, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Scan& scan, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::VirtualScan& scan, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Values& values, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Filter& filter, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Project& project, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Join& join, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Materialize& materialize, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::GroupingSets& grouping, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Aggregate& aggregate, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Sort& sort, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Limit& limit, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Window& window, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Append& append, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Recursion& recursion, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::EachPartition& each, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::Remote& remote, const SlotSet& required);
 
   const SlotTable& slots_;
   std::span<const plan::Subquery> planned_subqueries_;
   std::map<uint32_t, Expression> resolved_references_;  // By the index before renumbering.
   std::vector<plan::Subquery> subqueries_;
   size_t fragment_count_ = 0;
-  Status status_;
 };
 
 }  // namespace twinleaf::planner

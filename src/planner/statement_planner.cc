@@ -135,13 +135,13 @@ Status StatementPlanner::Finish(const LogicalQuery& query, plan::NodePointer* ro
   SlotResolver resolver(logical_.slots, planner_.expressions().subqueries());
   for (plan::WriteTarget& target : targets) {
     for (plan::Assignment& assignment : target.assignments) {
-      resolver.ResolveExpression(assignment.value, &required);
+      TL_RETURN_IF_ERROR(resolver.ResolveExpression(assignment.value, &required));
     }
   }
   result_.statement.advance_reads = planner_.expressions().advance_reads();
   for (Expression& read : result_.statement.advance_reads)
-    resolver.ResolveExpression(read, &required);
-  *root = resolver.ResolveRoot(*root, required);
+    TL_RETURN_IF_ERROR(resolver.ResolveExpression(read, &required));
+  TL_RETURN_IF_ERROR(resolver.ResolveRoot(*root, required));
   TL_ASSIGN_OR_RETURN(result_.statement.subqueries, resolver.TakeSubqueries());
   result_.statement.slot_types = logical_.slots.GetRuntimeTypes();
   result_.statement.assumed_local_times = planner_.tables().assumed_local_times();

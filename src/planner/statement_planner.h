@@ -29,6 +29,8 @@ class StatementPlanner {
   // Makes Plan() give a plan::Statement::repeated_time_plan.
   void ExpectRepeatedTimes() { planner_.tables().ExpectRepeatedTimes(); }
 
+  void RecordLogicalPlan(std::vector<std::string>* lines) { planner_.RecordLogicalPlan(lines); }
+
   binder::Binder& binder() { return binder_; }
   StatementPlan TakePlan() { return std::move(result_); }
   const SlotTable& slots() const { return logical_.slots; }

@@ -23,6 +23,7 @@ struct EmptyStatement {};
 struct ExplainStatement {
   std::shared_ptr<const Statement> statement;  // SELECT, INSERT, UPDATE or DELETE.
   bool is_analyze = false;
+  bool is_logical = false;  // FORMAT = LOGICAL
 };
 
 struct UseStatement {

@@ -20,6 +20,7 @@ class MaterializeOperator : public Operator {
 
   Status Run(Frame& frame, RowConsumer consume) const override {
     TL_ASSIGN_OR_RETURN(Table* const table, GetTable(frame));
+    if (table->is_abandoned) return RepeatInput(frame, consume);
     TL_ASSIGN_OR_RETURN(const bool has_key, EvaluateKey(&plan::HashKey::probe, frame, table->key));
     const size_t chain = has_key ? table->keys.Find(table->key) : KeyIndex::kNotFound;
     if (chain == KeyIndex::kNotFound) return OkStatus();
@@ -27,6 +28,9 @@ class MaterializeOperator : public Operator {
   }
 
  private:
+  // Up to this size, rows are kept even while the node is short of memory.
+  static constexpr size_t kMaxSmallTableSize = size_t{256} << 10;
+
   struct Table : OperatorState {
     Table(const MaterializeOperator& owner, Frame& frame)
         : rows(frame, owner.node_.slots),
@@ -38,11 +42,34 @@ class MaterializeOperator : public Operator {
     MemoryCharge charge;
     Row key;  // The last one that was evaluated.
     KeyIndex keys;
-    RowChains chains;  // By the index of their key.
-    // What the rows were read for.
+    RowChains chains;           // By the index of their key.
+    bool is_abandoned = false;  // See plan::Materialize::can_repeat_input.
+                                // What the rows were read for.
     Row dependencies;
     const access::PartitionAccess* partition = nullptr;
   };
+
+  // A shared input can write slots that hold the current row of another node that shares it.
+  static Row CopySlots(Frame& frame) {
+    const RowView slots = frame.slots();
+    return {slots.begin(), slots.end()};
+  }
+  static void SwapSlots(Row& row, Frame& frame) {
+    for (plan::Slot slot = 0; slot < row.size(); ++slot) std::swap(row[slot], frame[slot]);
+  }
+
+  Status RepeatInput(Frame& frame, RowConsumer consume) const {
+    Row other_row = CopySlots(frame);
+    Status status = input_->Run(frame, [&] {
+      for (const plan::Slot slot : node_.slots) other_row[slot] = frame[slot];
+      SwapSlots(other_row, frame);
+      Status consumer_status = consume();
+      SwapSlots(other_row, frame);
+      return consumer_status;
+    });
+    SwapSlots(other_row, frame);
+    return status;
+  }
 
   // Returns false if a part is NULL.
   StatusOr<bool> EvaluateKey(plan::Expression plan::HashKey::*side, Frame& frame, Row& key) const {
@@ -54,6 +81,7 @@ class MaterializeOperator : public Operator {
   }
 
   bool IsCurrent(const Table& table, Frame& frame) const {
+    if (table.is_abandoned) return true;
     if (depends_on_partition_ && table.partition != frame.partition()) return false;
     for (size_t i = 0; i < node_.dependencies.size(); ++i) {
       if (table.dependencies[i] != frame[node_.dependencies[i]]) return false;
@@ -66,7 +94,15 @@ class MaterializeOperator : public Operator {
     if (state == nullptr || !IsCurrent(static_cast<Table&>(*state), frame)) {
       state.reset();
       auto table = std::make_unique<Table>(*this, frame);
-      TL_RETURN_IF_ERROR(FillTable(*table, frame));
+      Row outer_row = node_.is_shared ? CopySlots(frame) : Row();
+      const Status status = FillTable(*table, frame);
+      SwapSlots(outer_row, frame);
+      if (table->is_abandoned) {
+        table = std::make_unique<Table>(*this, frame);
+        table->is_abandoned = true;
+      } else {
+        TL_RETURN_IF_ERROR(status);
+      }
       state = std::move(table);
     }
     return static_cast<Table*>(state.get());
@@ -85,7 +121,11 @@ class MaterializeOperator : public Operator {
       TL_RETURN_IF_ERROR(table.chains.GrowAhead(frame));
       TL_RETURN_IF_ERROR(
           table.charge.Resize(table.keys.GetHeapSize() + table.chains.GetHeapSize()));
-      return table.rows.SaveRow();
+      TL_RETURN_IF_ERROR(table.rows.SaveRow());
+      if (!node_.can_repeat_input) return OkStatus();
+      const size_t size = table.charge.size() + table.rows.GetUsedSize();
+      table.is_abandoned = size > kMaxSmallTableSize && size > GetCacheSizeLimit();
+      return table.is_abandoned ? StopRows() : OkStatus();
     });
   }
 

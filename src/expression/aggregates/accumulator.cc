@@ -246,7 +246,8 @@ class Reproducible final : public Accumulator {
     return {ExactDouble::Read(reader), ExactDouble::Read(reader)};
   }
   static void Store(const Sums& sums, AggregateState& state) {
-    std::string bytes;
+    thread_local std::string bytes;  // Saves an allocation for each row.
+    bytes.clear();
     ByteWriter writer(&bytes);
     sums.values.Write(writer);
     sums.squares.Write(writer);

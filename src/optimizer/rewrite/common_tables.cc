@@ -69,17 +69,6 @@ bool MustRunOnce(const logical::CommonBlock& block) {
   return block.copies.size() > 1 && (query.is_volatile || (query.limit && !HasTotalOrder(query)));
 }
 
-std::vector<Source*> ListTables(const LogicalQuery& query) {
-  std::vector<Source*> tables;
-  const auto add_table = [&](Source& source) {
-    if (source.kind == Source::Kind::kTable) tables.push_back(&source);
-    return true;
-  };
-  VisitQueryNodes(
-      query, [](const expression::Expression&) {}, add_table);
-  return tables;
-}
-
 // Gives the tables of `shared` the locks that a locking clause has put on those of its `copy`.
 void MergeLocks(const LogicalQuery& copy, const LogicalQuery& shared) {
   const std::vector<Source*> copied_tables = ListTables(copy);

@@ -1,9 +1,9 @@
 #ifndef TWINLEAF_PLANNER_DISTRIBUTION_DISTRIBUTED_PLANNER_H_
 #define TWINLEAF_PLANNER_DISTRIBUTION_DISTRIBUTED_PLANNER_H_
 
-#include <utility>
+#include <string>
+#include <vector>
 
-#include "optimizer/rewrite/common_tables.h"
 #include "planner/distribution/expression_planner.h"
 #include "planner/distribution/join_planner.h"
 #include "planner/distribution/query_planner.h"
@@ -30,18 +30,13 @@ class DistributedPlanner {
   DistributedPlanner& operator=(const DistributedPlanner&) = delete;
 
   // Returns a plan for the aggregator that writes the slots of the outputs of `query`.
-  StatusOr<plan::NodePointer> PlanRoot(const LogicalQuery& query) {
-    TL_RETURN_IF_ERROR(optimizer::UnifyCommonTables(statement_));
-    TL_ASSIGN_OR_RETURN(Stream stream, queries_.PlanQuery(query, {}));
-    stream.Close();
-    return std::move(stream.node);
-  }
+  StatusOr<plan::NodePointer> PlanRoot(const LogicalQuery& query);
 
   // Returns `value` with its subqueries planned for evaluation on the aggregator.
-  StatusOr<Expression> LowerForAggregator(const Expression& value) {
-    TL_RETURN_IF_ERROR(optimizer::UnifyCommonTables(statement_));
-    return expressions_.LowerForAggregator(value);
-  }
+  StatusOr<Expression> LowerForAggregator(const Expression& value);
+
+  // Makes PlanRoot() append the text of the logical plan to `*lines`.
+  void RecordLogicalPlan(std::vector<std::string>* lines) { logical_plan_lines_ = lines; }
 
   TablePlanner& tables() { return tables_; }
   const ExpressionPlanner& expressions() const { return expressions_; }
@@ -54,6 +49,7 @@ class DistributedPlanner {
   TablePlanner tables_;
   LockPlanner locks_;
   ExpressionPlanner expressions_;
+  std::vector<std::string>* logical_plan_lines_ = nullptr;
 };
 
 }  // namespace twinleaf::planner

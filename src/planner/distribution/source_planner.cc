@@ -1,7 +1,9 @@
 #include "planner/distribution/source_planner.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "logical/traversal.h"
 #include "logical/volatile_tables.h"
 #include "optimizer/rewrite/predicate_pushdown.h"
 #include "planner/distribution/expression_planner.h"
@@ -93,8 +95,12 @@ StatusOr<Stream> SourcePlanner::PlanBufferedQuery(const Source& source,
                                                   const ExpressionList& conjuncts) {
   TL_ASSIGN_OR_RETURN(Stream stream, PlanDerived(*source.query, {}));
   stream.Close();
-  stream.Push(
-      plan::Materialize{.slots = {source.slots.begin(), source.slots.end()}, .is_shared = true});
+  const auto has_lock = [](const Source* table) { return table->lock.has_value(); };
+  const bool is_repeatable = !source.query->is_volatile && !statement_.assigns_variables &&
+                             std::ranges::none_of(ListTables(*source.query), has_lock);
+  stream.Push(plan::Materialize{.slots = {source.slots.begin(), source.slots.end()},
+                                .is_shared = true,
+                                .can_repeat_input = is_repeatable});
   stream.produced_slots = source.slots;
   TL_RETURN_IF_ERROR(expressions_.ApplyFilter(conjuncts, stream));
   return stream;

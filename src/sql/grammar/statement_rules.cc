@@ -213,12 +213,14 @@ PrepareStatement ReadPrepare(TokenStream& tokens) {
 // Starts after EXPLAIN or DESCRIBE.
 Statement ReadExplain(TokenStream& tokens) {
   const bool is_analyze = tokens.Accept("ANALYZE");
-  tokens.AcceptAny({"FORMAT = TREE", "FORMAT = TRADITIONAL"});
+  const bool is_logical = !is_analyze && tokens.Accept("FORMAT = LOGICAL");
+  if (!is_logical) tokens.AcceptAny({"FORMAT = TREE", "FORMAT = TRADITIONAL"});
   tokens.RefuseAny({"FORMAT = JSON", "FOR CONNECTION"}, "EXPLAIN ");
   if (!is_analyze && !IsPlannedStatement(tokens)) return {ReadDescribe(tokens)};
   Statement explained = ReadPlannedStatement(tokens);
   explained.parameter_count = tokens.parameter_count();
-  return {ExplainStatement{std::make_shared<const Statement>(std::move(explained)), is_analyze}};
+  return {ExplainStatement{std::make_shared<const Statement>(std::move(explained)), is_analyze,
+                           is_logical}};
 }
 
 }  // namespace

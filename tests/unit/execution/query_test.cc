@@ -179,6 +179,19 @@ TEST_P(QueryTest, RefusesToBufferMoreThanTheMemoryLimit) {
   SetMemoryBudget(kDefaultMemoryBudget);
 }
 
+TEST_P(QueryTest, CommonTableBeyondTheMemoryLimitRunsForEachReference) {
+  InsertSeries(7, 500);
+  SetMemoryBudget(size_t{2} << 20);
+  EXPECT_EQ(Execute("WITH r AS (SELECT a.id * b.id n FROM t a, t b LIMIT 200000) SELECT COUNT(*), "
+                    "SUM(n) = (SELECT SUM(n) FROM r) FROM r"),
+            "200000,1");
+  // The second run starts inside the first.
+  EXPECT_EQ(Execute("WITH r AS (SELECT a.id, b.id n FROM t a, t b LIMIT 250000) SELECT SUM(id) "
+                    "FROM r WHERE n <= (SELECT MAX(n) FROM r)"),
+            "62625000");
+  SetMemoryBudget(kDefaultMemoryBudget);
+}
+
 TEST_P(QueryTest, PartialGroupsAndCachedLookupsKeepToTheMemoryLimit) {
   InsertSeries(7, 30000);
   ASSERT_EQ(Execute("INSERT INTO u SELECT id, 7 + id % 20000 FROM t WHERE id >= 7"), "ok 29994");
