@@ -28,9 +28,9 @@ Millions of instructions for a statement with two references, over 40,000 rows i
 
 | Common table | Before | After |
 |---|---|---|
-| `SUM` by group | 460 | @sum |
-| `STD` by group | 468 | @std |
-| `ORDER BY ... LIMIT 10` | 469 | @top |
+| `SUM` by group | 460 | 504 |
+| `STD` by group | 468 | 547 |
+| `ORDER BY ... LIMIT 10` | 469 | 262 |
 
 ## What went wrong
 

@@ -204,25 +204,33 @@ class Reproducible final : public Accumulator {
   }
 
   void Accumulate(const Value& value, AggregateState& state) const override {
-    Sums sums = Load(state);
+    Sums& sums = GetSums(state);
     sums.values.Add(value.GetDouble());
     if (is_variance_) sums.squares.AddProduct(value.GetDouble(), value.GetDouble());
     ++state.count;
-    Store(sums, state);
+  }
+
+  Value Export(const AggregateState& state) const override {
+    if (state.count == 0) return Value::Null();
+    const auto& sums = static_cast<const Sums&>(*state.collection);
+    std::string bytes;
+    ByteWriter writer(&bytes);
+    sums.values.Write(writer);
+    sums.squares.Write(writer);
+    return Value::String(bytes);
   }
 
   void Merge(const AggregateState& other, AggregateState& state) const override {
-    Sums sums = Load(state);
-    const Sums added = Load(other);
-    sums.values.Add(added.values);
-    sums.squares.Add(added.squares);
+    Sums& sums = GetSums(state);
+    ByteReader reader(other.value.GetString());
+    sums.values.Add(ExactDouble::Read(reader));
+    sums.squares.Add(ExactDouble::Read(reader));
     state.count += other.count;
-    Store(sums, state);
   }
 
   StatusOr<Value> Finish(const AggregateState& state) const override {
     if (state.count == 0) return Value::Null();
-    const Sums sums = Load(state);
+    const auto& sums = static_cast<const Sums&>(*state.collection);
     AggregateState rounded{.value = Value::Double(sums.values.Round()), .count = state.count};
     if (is_variance_) {
       const auto count = static_cast<double>(state.count);
@@ -236,22 +244,16 @@ class Reproducible final : public Accumulator {
   }
 
  private:
-  struct Sums {
+  struct Sums : AggregateState::Collection {
+    Sums() { heap_size = sizeof(Sums); }
+
     ExactDouble values;
     ExactDouble squares;
   };
 
-  static Sums Load(const AggregateState& state) {
-    ByteReader reader(state.value.GetString());
-    return {ExactDouble::Read(reader), ExactDouble::Read(reader)};
-  }
-  static void Store(const Sums& sums, AggregateState& state) {
-    thread_local std::string bytes;  // Saves an allocation for each row.
-    bytes.clear();
-    ByteWriter writer(&bytes);
-    sums.values.Write(writer);
-    sums.squares.Write(writer);
-    state.value.SetString(bytes);
+  static Sums& GetSums(AggregateState& state) {
+    if (state.collection == nullptr) state.collection = std::make_unique<Sums>();
+    return static_cast<Sums&>(*state.collection);
   }
 
   std::unique_ptr<Accumulator> finisher_;

@@ -17,6 +17,8 @@ class Accumulator {
 
   // `value` is NULL only for any_value.
   virtual void Accumulate(const Value& value, AggregateState& state) const = 0;
+  // Returns the `value` of the state that Merge() gets on another node.
+  virtual Value Export(const AggregateState& state) const { return state.value; }
   // `other` has at least one row.
   virtual void Merge(const AggregateState& other, AggregateState& state) const {
     const uint64_t count = state.count + other.count;

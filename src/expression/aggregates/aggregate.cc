@@ -53,7 +53,7 @@ class StreamingAggregate final : public Aggregate {
     std::string bytes;
     ByteWriter writer(&bytes);
     writer.WriteVarint(state.count);
-    WriteValue(state.value, writer);
+    WriteValue(accumulator_->Export(state), writer);
     return Value::String(bytes);
   }
 

@@ -26,7 +26,8 @@ void ExactDouble::Add(double term) {
     if (error != 0) parts_[part_count++] = error;
     term = sum;
   }
-  parts_.resize(std::isfinite(term) ? part_count : 0);
+  if (!std::isfinite(term)) part_count = 0;
+  while (parts_.size() > part_count) parts_.pop_back();
   if (term != 0) parts_.push_back(term);
 }
 

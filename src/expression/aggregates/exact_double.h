@@ -12,7 +12,6 @@ namespace twinleaf::expression {
 // overlap. After an overflow, Round() is not finite.
 class ExactDouble {
  public:
-  // An empty `reader` gives zero.
   static ExactDouble Read(ByteReader& reader);
   void Write(ByteWriter& writer) const;
 
