@@ -24,7 +24,7 @@ ASCII text as small as before, and keeps the comparison's fast path.
 ## Columns of 0.2.0
 
 Their keys and partitions depend on the old weights, so those stay, under the old stored ids, until an
-[online job has converted them](../bugs/open/legacy-collation-weights.md). That rewrites whole tables, and can fail on duplicates
+[online job has converted them](../bugs/fixed/sql/legacy-collation-weights.md). That rewrites whole tables, and can fail on duplicates
 that only the owner can resolve. A legacy collation shows the name of its
 successor, so that dumps load anywhere and ORMs see no difference in the schema.
 

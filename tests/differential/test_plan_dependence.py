@@ -54,11 +54,11 @@ CASES = {
         [11, 10],
         10,
     ),
-    "outer_joined_update_of_a_range": Case(
-        ["UPDATE a {} LEFT JOIN b USING (id) SET n = n + 1, total = n WHERE a.id > 0", READ_TOTAL],
-        "IGNORE INDEX (PRIMARY)",
-        [10, 11],
-        10,
+    "outer_joined_update_of_a_searched_key": Case(
+        ["UPDATE a {} LEFT JOIN b USING (id) SET a.k = 2, total = a.k WHERE a.k = 1", READ_TOTAL],
+        "IGNORE INDEX (k)",
+        [1, 2],
+        1,
     ),
     "joined_read_before_assignment": Case(
         ["UPDATE {} a JOIN b USING (id) SET total = n, n = 0", READ_TOTAL],
@@ -108,9 +108,10 @@ CASES = {
     "row_number_of_a_join": Case(
         [
             REVERSE_KEYS,
-            "SELECT {} ROW_NUMBER() OVER (), b.total FROM b JOIN b c USING (id) ORDER BY c.k",
+            "SELECT /*+ NO_BNL() JOIN_PREFIX({} b) */ ROW_NUMBER() OVER (), b.total "
+            "FROM b JOIN b c USING (id) ORDER BY c.k",
         ],
-        "/*+ JOIN_ORDER(c, b) */",
+        "c,",
         [1, 2],
         2,
     ),

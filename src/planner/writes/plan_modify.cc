@@ -170,59 +170,61 @@ bool IsUpdatedDuringJoin(const Source& source, const JoinGroup& from) {
   return FindFirstSource(from) == &source && CountSources(from, *source.table) == 1;
 }
 
-// Returns whether `conditions` fix a unique key of `source` without the other tables of `from`.
-bool HasConstantKey(const Source& source, const ExpressionList& conditions, const JoinGroup& from) {
+// Returns whether the conditions of `from` fix a unique key of `source` without its other tables.
+bool HasConstantKey(const Source& source, const JoinGroup& from) {
   const ExpressionList own_conditions =
-      optimizer::FindUsableConjuncts(conditions, Subtract(from.GetSlots(), source.slots));
+      optimizer::FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), source.slots));
   return std::ranges::any_of(source.table->indexes, [&](const catalog::Index& index) {
     return optimizer::IsUniqueKeyFixed(index, source, own_conditions);
   });
 }
 
-// Returns whether no join condition of `group` reads `assigned_slots` of the table `first`, and no
-// other table of `group` is known to have at most one row, which MySQL would read before `first`.
-bool AllowsImmediateUpdate(const JoinGroup& group, const Source& first,
-                           const SlotSet& assigned_slots, const JoinGroup& from) {
-  const auto is_harmless = [&](const Expression& condition) {
-    return !condition->HasAny(expression::kUsesSubqueries) &&
-           (!ReadsAny(condition, assigned_slots) ||
-            (&group == &from && Subtract(GetSlots(condition), first.slots).empty()));
-  };
-  const auto is_read_later = [&](const SourcePointer& source) {
-    if (source->kind == Source::Kind::kOuterJoin)
-      return AllowsImmediateUpdate(source->group, first, assigned_slots, from);
-    if (source->kind == Source::Kind::kTable)
-      return source.get() == &first || !HasConstantKey(*source, group.conditions, from);
-    return source->query != nullptr && !source->query->group_keys.empty() && !source->query->limit;
-  };
-  return std::ranges::all_of(group.conditions, is_harmless) &&
-         std::ranges::all_of(group.sources, is_read_later);
+bool IsReadByOuterJoin(const SlotSet& slots, const JoinGroup& group) {
+  return std::ranges::any_of(group.sources, [&](const SourcePointer& source) {
+    return std::ranges::any_of(
+               source->group.conditions,
+               [&](const Expression& condition) { return ReadsAny(condition, slots); }) ||
+           IsReadByOuterJoin(slots, source->group);
+  });
 }
 
 // Returns whether outer or straight joins make MySQL start with `source` and update each row at
-// once, whichever index it chooses. It defers the update after a range scan, or if the row can move
-// in the scanned index.
+// once, whichever index it chooses. It defers the update if a join condition reads one of
+// `assigned_slots`, or if the row can move in the scanned index.
 bool IsFirstInEveryPlan(const Source& source, const SlotSet& assigned_slots, JoinGroup from) {
   optimizer::SimplifyJoins(from);
   const auto can_be_first = [&](const SourcePointer& other) {
     return other.get() != &source && other->kind != Source::Kind::kOuterJoin &&
            other->earlier_slots.empty();
   };
-  if (std::ranges::any_of(from.sources, can_be_first) ||
-      !AllowsImmediateUpdate(from, source, assigned_slots, from))
-    return false;
-  const ExpressionList conditions = DeriveOwnConditions(source, from);
-  const auto is_assigned = [&](uint32_t index) {
-    return std::ranges::any_of(source.table->indexes[index].columns,
-                               [&](const catalog::IndexColumn& part) {
-                                 return assigned_slots.contains(source.first_slot + part.position);
-                               });
+  // IN and EXISTS become semi-joins, which can come first. Their negations become anti-joins.
+  const auto can_defer_update = [&](const Expression& condition) {
+    const bool is_join =
+        !Subtract(GetSlots(condition), source.slots).empty() ||
+        (condition->IsCall(FunctionId::kNot) && condition->HasAny(expression::kUsesSubqueries));
+    return condition->kind() == ExpressionKind::kSubquery ||
+           (is_join && ReadsAny(condition, assigned_slots));
   };
-  return !is_assigned(0) && std::ranges::all_of(source.usable_indexes, [&](uint32_t index) {
-    const auto ranges = optimizer::FindIndexRanges(source, index, conditions);
-    return ranges.empty() || (ranges.size() == 1 && !ranges[0].lower && !ranges[0].upper &&
-                              ranges[0].excluded.empty() && !is_assigned(index));
-  });
+  if (std::ranges::any_of(from.sources, can_be_first) ||
+      std::ranges::any_of(from.conditions, can_defer_update) ||
+      IsReadByOuterJoin(assigned_slots, from)) {
+    return false;
+  }
+  const ExpressionList conditions = DeriveOwnConditions(source, from);
+  const auto is_assigned = [&](const catalog::IndexColumn& part) {
+    return assigned_slots.contains(source.first_slot + part.position);
+  };
+  Source unhinted = source;
+  for (uint32_t index = 0; index < source.table->indexes.size(); ++index) {
+    const catalog::Index& definition = source.table->indexes[index];
+    if (definition.state != catalog::SchemaState::kPublic ||
+        std::ranges::none_of(definition.columns, is_assigned))
+      continue;
+    unhinted.usable_indexes = {index};
+    if (index == 0 || !optimizer::FindIndexRanges(unhinted, index, conditions).empty())
+      return false;
+  }
+  return true;
 }
 
 // The tables after that first table read its new row. A wrong guess of that table would lose the
@@ -247,7 +249,7 @@ void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from, b
         !Intersect(early_reads, source.slots).empty() || !IsUpdatedDuringJoin(source, from)) {
       continue;
     }
-    const bool is_constant_row = !has_right_join && HasConstantKey(source, from.conditions, from);
+    const bool is_constant_row = !has_right_join && HasConstantKey(source, from);
     if (!is_constant_row && !IsFirstInEveryPlan(source, assigned_slots, from)) continue;
     for (plan::WriteTarget& target : targets) target.reads_first_target = reads_new_row(target);
     if (first != 0) std::swap(targets[0], targets[first]);

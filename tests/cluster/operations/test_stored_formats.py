@@ -22,7 +22,6 @@ import pytest
 
 from tests.cluster.harness import BUILD_DIRECTORY, HOST, Cluster, query, wait_until
 from tests.conftest import FIRST_PORT
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "releases"
 SCHEMA = """
@@ -185,22 +184,20 @@ def test_legacy_collations_are_converted_unless_keys_would_collide():
         assert query(connection, "SELECT name FROM tags WHERE alias = 'ab'") == [("søl",)]
 
 
-@pytest.mark.parametrize(
-    "table",
-    [
-        "copied_tags",
-        pytest.param("tags", marks=known_bug("A key of 0.2.0 has values that MySQL merges")),
-    ],
-)
-def test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade(table):
+def test_only_a_column_that_cannot_be_converted_has_legacy_weights_and_warns():
     with (
         open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),
         cluster.connect(database="shop") as connection,
     ):
         query(connection, "CREATE TABLE copied_tags LIKE tags")
         query(connection, "INSERT INTO copied_tags (name) VALUES ('søl')")
-        matches = query(connection, f"SELECT name FROM {table} WHERE name = 'sol'")
-        assert_known_bug_fixed(matches == [], f"'sol' equals {matches} in utf8mb4_unicode_ci")
+        assert query(connection, "SELECT name FROM copied_tags WHERE name = 'sol'") == []
+        assert query(connection, "SHOW WARNINGS") == []
+        for _ in range(3):  # The later executions use a cached plan.
+            assert query(connection, "SELECT name FROM tags WHERE name = 'sol'") == [("søl",)]
+            [(_, code, message)] = query(connection, "SHOW WARNINGS")
+            assert code == 1235
+            assert "'shop.tags.name' has the collation weights of release 0.2.0" in message
 
 
 def test_like_range_of_a_legacy_collation_includes_the_highest_weights():

@@ -5,7 +5,7 @@
 **Symptom.** With the shops `🍣` and `🍺`, `DELETE FROM orders WHERE shop = '🍣'` deleted the orders of both. An `ENUM` with
 those members matched both too.
 
-**Cause.** The [upgrade](../../open/legacy-collation-weights.md) converted the child, and only then failed on the parent's key.
+**Cause.** The [upgrade](../sql/legacy-collation-weights.md) converted the child, and only then failed on the parent's key.
 It did not compare members.
 
 **Fix.** The master first reads each legacy unique key. A collision stops the upgrade of that collation in the whole

@@ -9,7 +9,7 @@
 **Cause.** MySQL's answer depends on the function that reads each operand. The test compared those workloads only with
 Twinleaf itself.
 
-**Fix.** Most mixes get MySQL's answer. A few get error 1235 (`operand_checks.cc`), except in stored views and table
+**Fix.** Most mixes get MySQL's answer. A few get error 1235 (`coercion/rules.cc`), except in stored views and table
 definitions. [Wider refusals](refused-operand-mixes.md) were undone. Refusing every mix was rejected, because applications write
 `COALESCE(day, '')`. MySQL's loss of an hour in a copied `TIMESTAMP` is not imitated. Rare differences remain.
 

@@ -8,6 +8,6 @@
 the type that the reader computes in.
 
 **Fix.** Arithmetic, comparisons, choices and text functions read the variable in their own type
-(`variable_coercion.cc`). Result types stay the same.
+(`coercion/casts.cc`). Result types stay the same.
 
 **Test.** `tests/sql/answers/user_variables.test`.

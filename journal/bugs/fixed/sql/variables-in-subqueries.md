@@ -1,4 +1,4 @@
-# Subqueries and conditions missed the assignments of their statement (partly open)
+# Subqueries and conditions missed the assignments of their statement
 
 **Found by** the independent model-run test of clients and application SQL.
 
@@ -12,8 +12,11 @@ only assigning conditions were moved behind a sort.
 variable. An outer alias of a variable is bound once for each run. Conditions that read an assigned variable follow the
 primary key's order.
 
-**Open.** With the order of a secondary index, the condition runs first. MySQL does that only if it sorts, and following every
-index lost rows there.
+They also follow an index that `FORCE INDEX` names, because the statement then fixes MySQL's plan.
 
-**Test.** `tests/sql/answers/evaluation_order.test`.
-A case of `test_rows_are_evaluated_in_index_order` is expected to fail.
+**MySQL has no single answer** for any other index. On 20 rows, `SELECT @n := @n + 1 FROM u WHERE @n < 3 ORDER BY k`
+returns 3 rows, but 20 with `IGNORE INDEX (k)` or with one more column in the select list. Following every index lost rows
+that MySQL returns. So the [rule](../../../../docs/guide/sql.md#evaluation-order) is that the condition runs first.
+
+**Tests.** `evaluation_order.test` and `index_order.test` in `tests/sql/answers`. `tests/differential/test_plan_dependence.py`
+shows both answers of MySQL.

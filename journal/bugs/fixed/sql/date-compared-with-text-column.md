@@ -1,4 +1,4 @@
-# A DATE does not equal a text column that has a time of day (open)
+# A DATE does not equal a text column that has a time of day
 
 **Found by** a lead of the independent model-run test of connectors.
 
@@ -13,5 +13,4 @@ no stable answer. `WHERE id = 1 AND day = text` finds the row only if its primar
 `day = text` keeps the row that a `SELECT` finds. The cast was once added, and undone because a `DELETE` then removed
 rows that MySQL keeps.
 
-**Test.** `tests/differential/test_plan_dependence.py`. `test_date_equals_the_date_of_a_text_in_the_same_row` is
-expected to fail.
+**Test.** `tests/differential/test_plan_dependence.py` shows both answers of MySQL for a column, a computed text and a join.
