@@ -17,12 +17,12 @@ def expect_event(run: Experiment, kind: str, node: str) -> None:
         run.report("missing event", f"{kind} of {node}", is_safety=False)
 
 
-def lose_solo_leaf(run: Experiment, fault: Fault, solo_seconds: float = 1.5) -> None:
+def lose_solo_leaf(run: Experiment, fault: Fault) -> None:
     """The stale partner returns, and must serve all writes without the leaf and an operator."""
     cluster, (stale_leaf, solo_leaf) = run.cluster, run.choose_pair()
     with run.record([stale_leaf, solo_leaf]):
         cluster.kill_nodes([stale_leaf])
-        hold_fault(run, solo_seconds)
+        hold_fault(run, 1.5)
         end_fault = fault(cluster, [solo_leaf])
         cluster.start_node(stale_leaf)
         hold_fault(run, 1)

@@ -118,6 +118,7 @@ void Primary::HandleLogSynced() {
 void Primary::HandleWitnessAnswer() {
   if (is_only_copy_) AdvanceCommit();
   witnesses_.RunWitnessedTasks();
+  if (is_blocked_ && IsStarted()) UpdateBlockedState();
   ReportRestoredLease();
 }
 

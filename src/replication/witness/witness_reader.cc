@@ -1,5 +1,6 @@
 #include "replication/witness/witness_reader.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -8,9 +9,11 @@
 namespace twinleaf::replication {
 namespace {
 
-constexpr Duration kSummaryTimeout = std::chrono::seconds(2);
-// A run can be one record of many megabytes.
-constexpr Duration kRunTimeout = std::chrono::seconds(10);
+constexpr int kTimeoutSeconds = 2;
+// While a run is being read: it can be one record of many megabytes, and delays later replies.
+constexpr int kRunTimeoutSeconds = 10;
+
+}  // namespace
 
 std::optional<WitnessSummary> DecodeSummary(const wire::WitnessQueryReply& reply) {
   ByteReader reader(reply.summary());
@@ -29,8 +32,6 @@ std::optional<RecordRun> DecodeRun(const wire::WitnessQueryReply& reply, LogPosi
       reader.ok() && next_lsn == run.range.last_lsn + 1 && run.range.Contains(position);
   return is_valid ? std::optional(std::move(run)) : std::nullopt;
 }
-
-}  // namespace
 
 WitnessReader::WitnessReader(const io::Environment& environment, rpc::Transport* transport)
     : environment_(environment), transport_(transport) {
@@ -70,21 +71,37 @@ void WitnessReader::SendQuery(NodeId witness_id, WitnessLogId log_id, wire::Witn
   Call& call = calls_.try_emplace(id, environment_.loop).first->second;
   call.witness_id = witness_id;
   call.callback = std::move(callback);
-  call.timer.Start(query.has_record_position() ? kRunTimeout : kSummaryTimeout,
-                   [this, id, endpoint] {
-                     // A new link is not delayed by TCP's backoff.
-                     transport_->CloseLink(endpoint);
-                     FinishCall(id, {});
-                   });
+  call.reads_run = query.has_record_position();
+  StartTimer(id);
   transport_->Send(endpoint, rpc::Service::kWitness, [&](ByteWriter& writer) {
     writer.WriteFixed(WitnessMessageKind::kQuery);
     query.AppendToString(writer.output());
   });
 }
 
+void WitnessReader::StartTimer(uint64_t id) {
+  calls_.at(id).timer.Start(std::chrono::seconds(1), [this, id] {
+    Call& call = calls_.at(id);
+    const bool is_reading = std::ranges::any_of(calls_, [&](const auto& entry) {
+      return entry.second.witness_id == call.witness_id && entry.second.reads_run;
+    });
+    if (++call.silent_second_count < (is_reading ? kRunTimeoutSeconds : kTimeoutSeconds)) {
+      return StartTimer(id);
+    }
+    // A new link is not delayed by TCP's backoff.
+    transport_->CloseLink({call.witness_id, kWitnessShard});
+    FinishCall(id, {});
+  });
+}
+
 void WitnessReader::HandleReply(std::string_view payload) {
   wire::WitnessQueryReply reply;
-  if (ParsePayload(payload, &reply)) FinishCall(reply.id(), reply);
+  if (!ParsePayload(payload, &reply) || !calls_.contains(reply.id())) return;
+  const NodeId witness_id = calls_.at(reply.id()).witness_id;
+  for (auto& [id, call] : calls_) {
+    if (call.witness_id == witness_id) call.silent_second_count = 0;
+  }
+  FinishCall(reply.id(), reply);
 }
 
 void WitnessReader::FinishCall(uint64_t id, const wire::WitnessQueryReply& reply) {

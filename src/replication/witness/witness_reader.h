@@ -20,6 +20,10 @@ struct WitnessSummary {
   bool is_verified = false;  // See wire::WitnessQueryReply.
 };
 
+// These return nothing for a malformed reply. The run must have the record at `position`.
+std::optional<WitnessSummary> DecodeSummary(const wire::WitnessQueryReply& reply);
+std::optional<RecordRun> DecodeRun(const wire::WitnessQueryReply& reply, LogPosition position);
+
 // Sends one shard's queries to witnesses. Each callback runs once, in a later task, and gets
 // nothing if the witness fails, times out or lacks the record.
 class WitnessReader {
@@ -48,12 +52,15 @@ class WitnessReader {
     explicit Call(io::EventLoop* loop) : timer(loop) {}
 
     NodeId witness_id = 0;
-    ReplyCallback callback;  // A failure is an empty reply.
+    bool reads_run = false;
+    int silent_second_count = 0;  // Since the query or the witness's last reply.
+    ReplyCallback callback;       // A failure is an empty reply.
     io::Timer timer;
   };
 
   void SendQuery(NodeId witness_id, WitnessLogId log_id, wire::WitnessQuery query,
                  ReplyCallback callback);
+  void StartTimer(uint64_t id);
   void FinishCall(uint64_t id, const wire::WitnessQueryReply& reply);
   void HandleLinkFailure(NodeId witness_id);
 
