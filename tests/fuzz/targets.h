@@ -44,6 +44,10 @@ std::vector<std::string> MakeClusterMapSeeds();
 void FuzzLogRecovery(std::string_view input);
 std::vector<std::string> MakeLogSeeds();
 
+// witness_target.cc
+void FuzzWitnessInput(std::string_view input);
+std::vector<std::string> MakeWitnessSeeds();
+
 inline constexpr Target kTargets[] = {
     {"sql_parser", FuzzSqlParser, MakeSqlSeeds},
     {"sql_statements", FuzzSqlStatements, MakeSqlSeeds},
@@ -53,6 +57,7 @@ inline constexpr Target kTargets[] = {
     {"cluster_map", FuzzClusterMap, MakeClusterMapSeeds},
     {"log_records", FuzzLogRecords, MakeLogRecordSeeds},
     {"log_recovery", FuzzLogRecovery, MakeLogSeeds},
+    {"witness_input", FuzzWitnessInput, MakeWitnessSeeds},
 };
 
 }  // namespace twinleaf::fuzz

@@ -27,6 +27,7 @@ class CopyCheckerTest : public testing::Test {
                       })
                       .value();
     std::vector<Result> results;
+    results.reserve(comparisons.size());
     for (const auto& comparison : comparisons) results.push_back(comparison.result);
     return results;
   }
