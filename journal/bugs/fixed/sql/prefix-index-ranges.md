@@ -28,5 +28,9 @@ every shorter prefix of its weights, up to 128 (`prefix_ranges.h`). MySQL 8.4 mi
 The shared locks keep an equal text from being inserted. They also delay the insertion or deletion of `ann` while a
 transaction that searched `anna` is open, as a gap lock of InnoDB can.
 
+**Cost.** A lookup of a 21-character address through a local `UNIQUE (tenant, name(191))` took 34 µs of CPU time instead of 21,
+and with `FOR UPDATE` 50 instead of 24. Those are the best of nine runs on a heavily loaded machine; the medians were 163 against
+23, and 56 against 28. Other indexes, and collations without ignorable characters, are unaffected.
+
 **Tests.** `tests/sql/answers/prefix_indexes.test`, `test_search_of_a_unique_prefix_blocks_only_equal_texts` and
 `CollationUpgradeTest.RebuildsAPrefixIndexThatTruncatesCharacters`.
