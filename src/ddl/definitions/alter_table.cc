@@ -512,8 +512,10 @@ class Alteration {
           column.type.HasMembers() && graph.IsInKey(position) &&
           column.type.WithNullable(true) != old_type.WithNullable(true);
       // Only a second column has the new type while the old definition is public.
-      const bool changes_results =
-          IsVisibleToExpressions(old_type, column.type) && IsEvaluated(graph, position);
+      const bool changes_results = (IsVisibleToExpressions(old_type, column.type) ||
+                                    (column.default_expression != old_column.default_expression &&
+                                     IsDefaultChecked(table_, column))) &&
+                                   IsEvaluated(graph, position);
       if (has_new_key_members || is_numbered || changes_results ||
           !CanChangeInPlace(old_column.name, old_type, column.type, transition_.conditions)) {
         column.id = table_.next_column_id++;

@@ -312,6 +312,13 @@ bool HasIndexOn(const Table& table, std::span<const uint32_t> columns) {
   });
 }
 
+bool IsDefaultChecked(const Table& table, const Column& column) {
+  const std::string call = fmt::format("default({})", sql::QuoteIdentifier(column.name));
+  return std::ranges::any_of(table.checks, [&](const catalog::CheckConstraint& check) {
+    return check.expression.find(call) != std::string::npos;
+  });
+}
+
 bool IsKeyColumn(const Table& table, uint32_t position) {
   return std::ranges::count(table.shard_key, position) != 0 ||
          std::ranges::count(table.GetPrimaryIndex().columns, position, &IndexColumn::position) != 0;

@@ -57,6 +57,9 @@ bool HasIndexOn(const catalog::Table& table, std::span<const uint32_t> columns);
 StatusOr<std::string> RenameColumns(std::string_view text,
                                     const std::function<std::string(const std::string&)>& rename);
 
+// Returns whether a check of `table` has DEFAULT() of `column`.
+bool IsDefaultChecked(const catalog::Table& table, const catalog::Column& column);
+
 // Returns whether the column at `position` is in the primary key or in the shard key.
 bool IsKeyColumn(const catalog::Table& table, uint32_t position);
 // Returns whether stored keys or checks depend on the weights of that column's collation.

@@ -236,8 +236,10 @@ class TransitionPlanner {
     merged.change_settings = settings_;
     MarkReplacedDefaults(merged);
     for (const auto& [new_id, old_id] : transition_.converted_columns) {
-      GetColumn(merged, new_id).generation_expression =
-          sql::QuoteIdentifier(GetColumn(merged, old_id).name);
+      Column& hidden = GetColumn(merged, new_id);
+      hidden.generation_expression = sql::QuoteIdentifier(GetColumn(merged, old_id).name);
+      const Column& column = new_.columns[*new_.FindColumnById(new_id)];
+      if (IsDefaultChecked(new_, column)) hidden.default_expression = column.default_expression;
     }
     if (const std::optional<RowNumbering>& numbering = transition_.numbering) {
       GetColumn(merged, numbering->column_id).sequence_id = numbering->sequence_id;
