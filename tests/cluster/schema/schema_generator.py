@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 PARENT = "parents.parent"
 CHILD = "children.child"
+# With a NO PAD collation, InnoDB compares the padding of a CHAR column in a foreign key.
+COLLATION = "utf8mb4_general_ci"
 
 
 @dataclass(frozen=True)
@@ -18,14 +20,14 @@ class TypeFamily:
 
 
 TEXT = TypeFamily(
-    ("VARCHAR(4)", "VARCHAR(8)", "CHAR(4)", "CHAR(8)", "VARCHAR(4) COLLATE utf8mb4_0900_bin"),
+    ("VARCHAR(4)", "VARCHAR(8)", "CHAR(4)", "CHAR(8)", "VARCHAR(4) COLLATE utf8mb4_bin"),
     ("'a'", "'A'", "'b '", "'b'", "'abcd'", "'c'", "'d'"),
     ("CHAR_LENGTH({0}) <> 1", "{0} <> 'B'", "{0} >= 'a'"),
 )
 BYTES = TypeFamily(
     ("VARBINARY(4)", "VARBINARY(8)", "BINARY(4)", "BINARY(8)"),
     ("'a'", "'abcd'", "'wxyz'", "'1234'", "'abcdefgh'"),
-    ("LENGTH({0}) <= 4", "HEX({0}) NOT LIKE '%00'"),
+    ("LENGTH({0}) <= 4", "ASCII(RIGHT({0}, 1)) <> 0"),
 )
 INTEGERS = TypeFamily(
     ("INT", "BIGINT", "TINYINT", "INT UNSIGNED"),
@@ -40,7 +42,7 @@ DECIMALS = TypeFamily(
 TIMES = TypeFamily(
     ("DATETIME", "DATETIME(3)", "DATETIME(6)", "VARCHAR(30)"),
     ("'2020-01-01 00:00:00'", "'2020-01-01 00:00:00.4'", "'2020-01-02 10:00:00'"),
-    ("LENGTH({0}) <= 19", "LENGTH({0}) > 19", "CONCAT({0}) NOT LIKE '%.000'"),
+    ("LENGTH({0}) <= 19", "LENGTH({0}) > 19", "LENGTH(CONCAT({0})) <> 23"),
 )
 ACTIONS = ("", "", "ON DELETE CASCADE", "ON UPDATE CASCADE", "ON DELETE SET NULL")
 
@@ -70,7 +72,7 @@ class SchemaGenerator:
         columns = ", ".join(f"{name} {type_name}" for name, type_name in types.items())
         return [
             *(f"DROP DATABASE IF EXISTS {name}" for name in ("children", "parents")),
-            *(f"CREATE DATABASE {name} CHARSET utf8mb4" for name in ("children", "parents")),
+            *(f"CREATE DATABASE {name} COLLATE {COLLATION}" for name in ("children", "parents")),
             f"CREATE TABLE {PARENT} (id INT PRIMARY KEY, k {types['k']} UNIQUE)",
             f"CREATE TABLE {CHILD} (id INT PRIMARY KEY, {columns}, KEY (k), KEY (up), "
             f"UNIQUE unique_code (code), {self._generate_foreign_key('to_parent')}, "
@@ -116,6 +118,9 @@ class SchemaGenerator:
         if name == "to_self":
             return f"CONSTRAINT to_self FOREIGN KEY (up) REFERENCES {CHILD} (code)"
         action = self._random.choice(ACTIONS)
+        # InnoDB cascades the padding of a CHAR column into a VARCHAR column.
+        if action == "ON UPDATE CASCADE" and self._families["k"] == TEXT:
+            action = ""
         return f"CONSTRAINT to_parent FOREIGN KEY (k) REFERENCES {PARENT} (k) {action}"
 
     def _generate_key_change(self) -> str:

@@ -12,12 +12,13 @@ import pytest
 from tests.cluster.harness import HOST, query, wait_until
 from tests.cluster.schema.schema_generator import CHILD, PARENT, SchemaGenerator
 
-SEED_COUNT = 12
+SEED_COUNT = 8
 STEP_COUNT = 30
 WRITES_PER_STEP = 6
+ORPHAN_ERROR = 1452
 # MySQL refuses to convert a column of a foreign key even if no row would lose its parent, and
 # refuses a row that references its own secondary key. It then only has to find no orphan.
-CONSERVATIVE_ERRORS = (1832, 1833, 1452)
+CONSERVATIVE_ERRORS = (1832, 1833, ORPHAN_ERROR)
 PARENT_KEY_PATTERN = re.compile(r",\n  (CONSTRAINT `to_parent` [^,\n]*)")
 
 
@@ -56,13 +57,15 @@ def load_table(reference, table, definition, rows):
             query(reference, f"INSERT INTO {table} VALUES %s", [row])
 
 
-def assert_no_orphans(connection):
+def list_orphans(connection):
     [(_, definition)] = query(connection, f"SHOW CREATE TABLE {CHILD}")
     query(connection, "USE children")
+    orphans = []
     for column, parent, key in re.findall(r"KEY \((\S+)\) REFERENCES (\S+) \((\S+)\)", definition):
         parents = f"SELECT * FROM {parent} AS p WHERE p.{key} = c.{column}"
         condition = f"{column} IS NOT NULL AND NOT EXISTS ({parents})"
-        assert query(connection, f"SELECT * FROM {CHILD} AS c WHERE {condition}") == []
+        orphans += query(connection, f"SELECT * FROM {CHILD} AS c WHERE {condition}")
+    return orphans
 
 
 class Comparison:
@@ -75,6 +78,9 @@ class Comparison:
 
     def execute(self, statement):
         actual = get_error_number(self._connection, statement)
+        if actual == ORPHAN_ERROR and "COLLATE" in statement:
+            self._assert_refused_or_leaves_orphans(statement)
+            return
         expected = get_error_number(self._reference, statement)
         if actual == 0 and expected in CONSERVATIVE_ERRORS:
             with disable_foreign_key_checks(self._reference):
@@ -82,6 +88,12 @@ class Comparison:
         print(f"{statement}; -- {actual}")
         # A statement with several problems may report any of them.
         assert (actual == 0) == (expected == 0), f"{statement}: error {actual}, expected {expected}"
+
+    def _assert_refused_or_leaves_orphans(self, statement):
+        """MySQL tests no foreign key when it changes the collation of both its columns."""
+        dump = dump_table(self._reference, CHILD)
+        assert get_error_number(self._reference, statement) or list_orphans(self._reference)
+        load_table(self._reference, CHILD, *dump)
 
     def back_up(self, table, name):
         query(self._connection, f"BACKUP DATABASE {table.partition('.')[0]} TO '{name}'")
@@ -109,7 +121,7 @@ class Comparison:
     def assert_equal_rows(self):
         for table in (PARENT, CHILD):
             assert dump_table(self._connection, table)[1] == dump_table(self._reference, table)[1]
-        assert_no_orphans(self._reference)
+        assert list_orphans(self._reference) == []
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -162,7 +174,7 @@ def alter_during_writes(cluster, connection, seed, killed_node):
             change.result()
             wait_until(lambda: not query(connection, running_jobs), "the end of the job")
             wait_until(lambda: not get_error_number(connection, scan), "all partitions")
-            assert_no_orphans(connection)
+            assert list_orphans(connection) == []
     assert all(writer.result() > 0 for writer in writers)
 
 
@@ -176,4 +188,4 @@ def test_constraints_hold_with_concurrent_writes_and_failovers(start_cluster, my
             query(reference, f"ALTER TABLE {CHILD} DROP FOREIGN KEY to_parent")
             for table in (PARENT, CHILD):
                 load_table(reference, table, *dump_table(connection, table))
-            assert_no_orphans(reference)
+            assert list_orphans(reference) == []

@@ -2,6 +2,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/catalog.pb.h"
+#include "ddl/jobs/job.h"
 #include "tests/simulation/aggregator/catalog_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -105,6 +106,25 @@ TEST_F(StoredDefinitionTest, TheLoadStateOfAnInterruptedJobStillProtectsItsTable
   }
   EditTableOfVersion1([](catalog::stored::Table& table) { table.clear_load_state(); });
   Execute("INSERT INTO t VALUES (2)");
+}
+
+TEST_F(StoredDefinitionTest, AnUncommittedLoadOfVersion1IsRolledBack) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  const catalog::TablePointer table = GetCatalog()->FindTable("shop", "t");
+  EditTableOfVersion1([](catalog::stored::Table& stored) { stored.set_load_state(1); });
+  EditEntries<ddl::Job>("job/", 1, [&](ddl::Job& job) {
+    if (job.table_name() != "t") return;
+    job.set_operation("LOAD DATA");
+    job.set_table_id(table->id);
+    job.set_state(ddl::Job::RUNNING);
+    ddl::Step& step = *job.add_steps();
+    step.set_is_reversible(true);
+    step.add_tasks()->set_kind(ddl::RowTask::CHECK_LOADED_KEYS);
+    ddl::AddDefinition(*table, *job.add_rollback_steps());
+  });
+  EXPECT_THAT(Query("SHOW SCHEMA JOBS WHERE state = 'failed'"),
+              testing::HasSubstr("An upgrade has cancelled the load"));
+  Execute("INSERT INTO t VALUES (1)");
 }
 
 TEST_F(StoredDefinitionTest, ALegacyCollationIsUpgradedOnceAllCopiesAreAvailable) {

@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 #include <stdexcept>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/node_memory.h"
+#include "ddl/jobs/job.h"
 #include "tests/simulation/harness/stored_entries.h"
 #include "tests/support/sql_workloads/application.h"
 
@@ -236,6 +238,15 @@ class SqlWorkload final : public simulation::Workload {
     if (!cluster_.WaitUntil(
             [&] { return GetReservedMemory() <= shard_count * kMaxIdleShardMemory; })) {
       return MakeError(kViolation, "the idle nodes have reserved {} bytes", GetReservedMemory());
+    }
+    // A change of keys keeps the former primary index until every stale copy has caught up.
+    const auto has_no_former_rows = [this] {
+      return std::ranges::none_of(
+          ddl::DecodeJobs(cluster_.GetMap().state().catalog()).value(),
+          [](const auto& entry) { return entry.second.rewrite().retains_former_rows(); });
+    };
+    if (!cluster_.WaitUntil(has_no_former_rows)) {
+      return MakeError(kViolation, "a former primary index remains on the healthy cluster");
     }
     TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog,
                         catalog::Catalog::Decode(cluster_.GetMap().state().catalog()));
