@@ -17,10 +17,6 @@ Status RunInParallel(io::EventLoop* loop, size_t task_count, size_t fiber_count,
     for (size_t index = 0; index < task_count; ++index) TL_RETURN_IF_ERROR(run(index));
     return OkStatus();
   }
-  if (!io::CanStartFibers(running_count)) {
-    for (size_t index = 0; index < task_count; ++index) TL_RETURN_IF_ERROR(run(index));
-    return OkStatus();
-  }
   io::FiberEvent completion;
   io::FiberGroup fibers(loop);
   for (size_t i = running_count; i > 0; --i) {

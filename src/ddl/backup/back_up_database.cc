@@ -7,6 +7,7 @@
 #include "ddl/backup/backup.h"
 #include "ddl/backup/segment_file.h"
 #include "ddl/backup/task_attempt.h"
+#include "ddl/jobs/task_executor.h"
 #include "ddl/names.h"
 #include "ddl/parallel.h"
 #include "execution/maintenance/backup_scan.h"
@@ -28,23 +29,14 @@ constexpr uint64_t kMaxBytesPerMicrosecond = 80;
 // Of one call, so that no snapshot keeps a leaf from compacting for long.
 constexpr uint64_t kMaxScanSize = uint64_t{64} << 20;
 // It outlasts a failover, and the restart of a pair, several times over.
-constexpr Duration kMaxStallDuration = std::chrono::seconds(60);
+constexpr RetryLimits kBackupLimits{.stall_timeout = std::chrono::seconds(60),
+                                    .memory_timeout = Duration::zero()};
 
-// Repeats `run` after transient errors, until they have followed each other for too long. `run`
-// sets its argument whenever it makes progress.
-Status RunWithRetries(const io::Clock& clock, CancellationCheck check_cancellation,
-                      absl::FunctionRef<Status(bool& has_progressed)> run) {
-  for (MonotonicTime deadline = clock.GetMonotonicTime() + kMaxStallDuration;;) {
-    TL_RETURN_IF_ERROR(check_cancellation());
-    bool has_progressed = false;
-    Status status = run(has_progressed);
-    if (HasErrorCode(status, errors::kStaleSchema)) {
-      return MakeError(errors::kInterrupted, "The job of the backup was cancelled");
-    }
-    if (has_progressed) deadline = clock.GetMonotonicTime() + kMaxStallDuration;
-    if (!IsTransient(status) || clock.GetMonotonicTime() > deadline) return status;
-    io::SleepFiber(kRetryDelay);
-  }
+Status RunWithRetries(const Resources& resources, CancellationCheck check_cancellation,
+                      absl::FunctionRef<Status(Cursor&)> run) {
+  Status status = RunSingleBatch(resources.environment, {run, check_cancellation, kBackupLimits});
+  if (!HasErrorCode(status, errors::kStaleSchema)) return status;
+  return MakeError(errors::kInterrupted, "The job of the backup was cancelled");
 }
 
 BackupScan MakeScan(const TaskContext& context) {
@@ -61,8 +53,7 @@ class BackupWriter {
       : files_(files),
         job_(job),
         task_service_(task_service),
-        client_(*job.resources().data_client),
-        clock_(*job.resources().environment.clock) {}
+        client_(*job.resources().data_client) {}
 
   StatusOr<StatementResult> Run(const std::string& database) {
     TL_RETURN_IF_ERROR(job_.Start([&](ChangeBuilder& builder) { return Plan(database, builder); }));
@@ -108,19 +99,19 @@ class BackupWriter {
 
   Status WriteFiles() {
     const auto check_job = [this] { return job_.CheckRunning(); };
-    TL_RETURN_IF_ERROR(RunWithRetries(clock_, check_job, [this](bool& /*has_progressed*/) {
+    TL_RETURN_IF_ERROR(RunWithRetries(job_.resources(), check_job, [this](Cursor& /*cursor*/) {
       return execution::StartBackupChangeLog(client_, MakeScan(context_));
     }));
     TL_RETURN_IF_ERROR(CopyPartitions());
     uint32_t attempt_number = 0;
-    TL_RETURN_IF_ERROR(RunWithRetries(clock_, check_job, [&](bool& has_progressed) {
-      return CopyChanges(++attempt_number, has_progressed);
+    TL_RETURN_IF_ERROR(RunWithRetries(job_.resources(), check_job, [&](Cursor& cursor) {
+      return CopyChanges(++attempt_number, cursor);
     }));
     for (const PartitionContents& partition : manifest_.partitions()) {
       row_count_ += partition.changes().entry_count();
     }
-    TL_RETURN_IF_ERROR(RunWithRetries(
-        clock_, check_job, [this](bool& /*has_progressed*/) { return CopyDefinitions(); }));
+    TL_RETURN_IF_ERROR(RunWithRetries(job_.resources(), check_job,
+                                      [this](Cursor& /*cursor*/) { return CopyDefinitions(); }));
     TL_RETURN_IF_ERROR(job_.CheckRunning());
     return files_.WriteManifest(manifest_);
   }
@@ -167,7 +158,7 @@ class BackupWriter {
     return OkStatus();
   }
 
-  Status CopyChanges(uint32_t attempt_number, bool& has_progressed) {
+  Status CopyChanges(uint32_t attempt_number, Cursor& cursor) {
     BackupScan scan = MakeScan(context_);
     scan.reads_changes = true;
     std::vector<PartitionId> partitions(manifest_.partitions_size());
@@ -186,7 +177,7 @@ class BackupWriter {
             return MakeError(errors::kInternal, "A leaf returned rows of the unknown partition {}",
                              block.partition);
           }
-          has_progressed = true;
+          cursor.set_row_count(cursor.row_count() + block.entry_count);
           TL_RETURN_IF_ERROR(job_.CheckRunning());
           return writer.AppendBlock(block, get_segment(block.partition));
         }));
@@ -197,7 +188,6 @@ class BackupWriter {
   OwnedJob& job_;
   TaskService& task_service_;
   access::DataClient& client_;
-  const io::Clock& clock_;
   catalog::Database database_;
   TaskContext context_;
   Manifest manifest_;
@@ -234,7 +224,7 @@ Status CopyPartition(const TaskAttempt& attempt) {
   const io::Clock& clock = *attempt.resources.environment.clock;
   MonotonicTime next_block_time;
   uint64_t scanned_size = 0;
-  const auto scan_next_rows = [&](bool& has_progressed) {
+  const auto scan_next_rows = [&](Cursor& cursor) {
     scanned_size = 0;
     return execution::RunBackupScan(
         *attempt.resources.data_client, BackupScan(scan), {&partition, 1},
@@ -248,12 +238,13 @@ Status CopyPartition(const TaskAttempt& attempt) {
           scan.start_key.assign(block.last_key).push_back('\0');
           scanned_size += block.entries_size;
           attempt.report.set_row_count(segment.entry_count());
-          has_progressed = true;
+          cursor.set_row_count(cursor.row_count() + block.entry_count);
           return OkStatus();
         });
   };
   do {
-    TL_RETURN_IF_ERROR(RunWithRetries(clock, attempt.check_cancellation, scan_next_rows));
+    TL_RETURN_IF_ERROR(
+        RunWithRetries(attempt.resources, attempt.check_cancellation, scan_next_rows));
   } while (scanned_size >= kMaxScanSize);
   TL_RETURN_IF_ERROR(writer.Flush());
   *attempt.report.mutable_segment() = std::move(segment);

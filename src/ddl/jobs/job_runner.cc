@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "ddl/jobs/cutover_completer.h"
 #include "ddl/jobs/row_task.h"
+#include "ddl/jobs/task_executor.h"
 #include "ddl/migrations/job_migration.h"
 #include "ddl/parallel.h"
 #include "ddl/recovery/rewrite_history.h"
@@ -41,8 +42,6 @@ bool IsSameTask(const Job& left, const Job& right) {
 Status MakeChangedJobError(uint64_t job_id) {
   return MakeError(errors::kStaleSchema, "Schema job {} has changed", job_id);
 }
-
-bool IsFinished(const Cursor& cursor) { return cursor.partition() >= cursor.end_partition(); }
 
 bool IsOwnerAlive(const Job& job, const topology::ClusterMap& map) {
   const topology::Node* owner = map.FindNode(job.owner_node_id());
@@ -256,59 +255,51 @@ Status JobRunner::RunTaskSlice(Job& job) {
     const uint32_t partition_count = resources_.data_client->GetPartitionCount();
     const uint32_t stride =
         std::clamp(partition_count / kMinCursorCount, 1U, kMaxPartitionsPerCursor);
-    for (uint32_t first = 0; first < partition_count; first += stride) {
-      Cursor& cursor = *job.add_cursors();
-      cursor.set_partition(first);
-      cursor.set_end_partition(std::min(first + stride, partition_count));
-    }
+    *job.mutable_cursors() = MakeCursors(0, partition_count, stride);
   }
-  const MonotonicTime deadline =
+  Status task_failure;
+  const auto run_batch = [&](Cursor& cursor) {
+    Status status = RunBatch(job, cursor);
+    // A task's own failure is final, also if it tells the client to retry.
+    if (!status.ok() && EncodeStatus(status) == job.steps(0).tasks(0).failure())
+      task_failure = status;
+    // This node may only lack the newest version of a related table.
+    return HasErrorCode(status, errors::kStaleSchema)
+               ? MakeErrorFromText(errors::kRetryable, GetMessage(status))
+               : status;
+  };
+  const PartitionTask task{
+      .run_batch = run_batch,
+      .check_cancellation = [&] { return task_failure.ok() ? CheckTask(job) : task_failure; },
+      .limits = {.memory_timeout = kPersistentErrorTimeout}};
+  const MonotonicTime checkpoint_time =
       resources_.environment.clock->GetMonotonicTime() + kCheckpointInterval;
-  return RunInParallel(
-      resources_.environment.loop, job.cursors_size(), job.cursors_size(), [&](size_t index) {
-        return RunCursor(job, *job.mutable_cursors(static_cast<int>(index)), deadline);
-      });
+  const Status status = RunTask(resources_.environment, task, *job.mutable_cursors(),
+                                job.cursors_size(), checkpoint_time);
+  TL_RETURN_IF_ERROR(task_failure);
+  // A cancellation or another master is no failure of the job.
+  return HasErrorCode(status, errors::kStaleSchema) ? OkStatus() : status;
 }
 
-Status JobRunner::RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadline) {
-  const io::Clock& clock = *resources_.environment.clock;
-  const std::unique_ptr<access::DataSession> session = resources_.data_client->CreateSession();
-  Duration memory_wait{};  // It prolongs the slice, so that it can reach its limit.
-  while (!IsFinished(cursor) && IsMaster() &&
-         (clock.GetMonotonicTime() < deadline || memory_wait != Duration::zero())) {
-    TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
-    const Job* stored_job = snapshot->FindJob(job.id());
-    if (stored_job == nullptr || !IsSameTask(*stored_job, job)) break;
-    const catalog::TablePointer table = snapshot->catalog->FindTable(GetTaskTableId(job));
-    if (table == nullptr) {
-      return MakeError(errors::kCorruption, "The table of schema job {} is missing", job.id());
-    }
-    const MonotonicTime start_time = clock.GetMonotonicTime();
-    const RowTask& task = job.steps(0).tasks(0);
-    const auto check_interrupt = [&]() -> Status {
-      TL_ASSIGN_OR_RETURN(const SnapshotPointer newest, store_.GetSnapshot());
-      const Job* newest_job = newest->FindJob(job.id());
-      if (IsMaster() && newest_job != nullptr && IsSameTask(*newest_job, job)) return OkStatus();
-      return MakeError(errors::kRetryable, "The task of schema job {} has ended", job.id());
-    };
-    const Status status = RunTaskBatch(resources_, *session, *snapshot->catalog, table, task,
-                                       cursor, check_interrupt);
-    if (LacksMemory(status) && memory_wait < kPersistentErrorTimeout) {
-      io::SleepFiber(kRetryDelay);
-      memory_wait += clock.GetMonotonicTime() - start_time;
-      continue;
-    }
-    memory_wait = {};
-    // A task's own failure is final, also if it tells the client to retry.
-    if (IsTransient(status) && EncodeStatus(status) != task.failure()) {
-      io::SleepFiber(kRetryDelay);
-    } else if (!status.ok()) {
-      return status;
-    } else if (!cursor.key().empty()) {
-      // Idling as long as the batch took halves the task's share, and slows it on a busy leaf.
-      io::SleepFiber(std::min(clock.GetMonotonicTime() - start_time, kRetryDelay));
-    }
+Status JobRunner::RunBatch(const Job& job, Cursor& cursor) {
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  const catalog::TablePointer table = snapshot->catalog->FindTable(GetTaskTableId(job));
+  if (table == nullptr) {
+    return MakeError(errors::kCorruption, "The table of schema job {} is missing", job.id());
   }
+  const auto check_interrupt = [&] {
+    return CheckTask(job).ok()
+               ? OkStatus()
+               : MakeError(errors::kRetryable, "The task of schema job {} has ended", job.id());
+  };
+  const io::Clock& clock = *resources_.environment.clock;
+  const MonotonicTime start_time = clock.GetMonotonicTime();
+  TL_RETURN_IF_ERROR(RunTaskBatch(resources_, *resources_.data_client->CreateSession(),
+                                  *snapshot->catalog, table, job.steps(0).tasks(0), cursor,
+                                  check_interrupt));
+  // Idling as long as the batch took halves the task's share, and slows it on a busy leaf.
+  if (!cursor.key().empty())
+    io::SleepFiber(std::min(clock.GetMonotonicTime() - start_time, kRetryDelay));
   return OkStatus();
 }
 

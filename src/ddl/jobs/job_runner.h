@@ -43,7 +43,7 @@ class JobRunner {
   StatusOr<execution::ExclusiveTableLock> LockTable(const Job& job, const catalog::Table& table);
   // Runs the current task for a limited time, and updates the cursors of `job`.
   Status RunTaskSlice(Job& job);
-  Status RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadline);
+  Status RunBatch(const Job& job, Cursor& cursor);
 
   const Resources& resources_;
   CatalogStore& store_;

@@ -4,35 +4,23 @@
 
 #include "base/errors.h"
 #include "ddl/backup/owned_job.h"
+#include "ddl/jobs/task_executor.h"
 #include "ddl/load/load_stage_client.h"
 #include "ddl/parallel.h"
 
 namespace twinleaf::ddl {
 namespace {
 
-constexpr int kMaxRetryCount = std::chrono::seconds(15) / kRetryDelay;
+// These outlast a failover, but not the loss of a pair.
+constexpr RetryLimits kLoadLimits{.max_retry_count = std::chrono::seconds(15) / kRetryDelay};
 // A batch writes to this share of the partitions at a time, so that it queues little on a shard.
 constexpr uint32_t kPartitionsPerWriter = 4;
-constexpr uint32_t kMaxFiberCount = 512;
 
-Status RetryTransientErrors(absl::FunctionRef<Status()> run) {
-  for (int retry_count = 0;; ++retry_count) {
-    const Status status = run();
-    if (!(IsTransient(status) || LacksMemory(status)) || retry_count == kMaxRetryCount ||
-        HasErrorCode(status, errors::kStaleSchema)) {
-      return ConvertBatchError(status);
-    }
-    io::SleepFiber(kRetryDelay);
-  }
-}
-
-// Calls `run` for each partition, and repeats it after a transient error.
-Status RunInEachPartition(const Resources& resources, uint32_t fiber_count,
+Status RunInEachPartition(const Resources& resources, size_t fiber_count,
                           absl::FunctionRef<Status(PartitionId)> run) {
-  return RunInParallel(resources.environment.loop, resources.data_client->GetPartitionCount(),
-                       std::clamp(fiber_count, 1U, kMaxFiberCount), [&](size_t partition) {
-                         return RetryTransientErrors([&] { return run(partition); });
-                       });
+  return ConvertBatchError(RunOncePerPartition(
+      resources.environment, MakeCursors(0, resources.data_client->GetPartitionCount()),
+      fiber_count, kLoadLimits, run));
 }
 
 // Leaves out what another load changes.
@@ -133,21 +121,23 @@ Status StoreRuns(const Resources& resources, const catalog::Table& table,
 StatusOr<uint64_t> CopyIndexToRuns(const catalog::Table& table, const execution::RunCopy& copy,
                                    OwnedJob& job) {
   access::DataClient& client = *job.resources().data_client;
-  std::vector<std::string> next_keys(client.GetPartitionCount(),
-                                     execution::MakeKeyPrefix(copy.source_id));
-  uint64_t entry_count = 0;
-  const auto copy_partition = [&](PartitionId partition) -> Status {
-    for (std::string& key = next_keys[partition]; !key.empty();) {
-      TL_RETURN_IF_ERROR(job.CheckRunning());
-      TL_ASSIGN_OR_RETURN(execution::CopiedRun run,
-                          execution::CopyEntriesToRun(client, table, partition, copy, key));
-      entry_count += run.entry_count;
-      key = std::move(run.next_key);
-    }
+  const auto copy_batch = [&](Cursor& cursor) -> Status {
+    const std::string first_key =
+        cursor.key().empty() ? execution::MakeKeyPrefix(copy.source_id) : cursor.key();
+    TL_ASSIGN_OR_RETURN(
+        const execution::CopiedRun run,
+        execution::CopyEntriesToRun(client, table, cursor.partition(), copy, first_key));
+    cursor.set_row_count(cursor.row_count() + run.entry_count);
+    cursor.set_key(run.next_key);
+    if (run.next_key.empty()) cursor.set_partition(cursor.partition() + 1);
     return OkStatus();
   };
-  TL_RETURN_IF_ERROR(
-      RunInEachPartition(job.resources(), next_keys.size() / kPartitionsPerWriter, copy_partition));
+  Cursors cursors = MakeCursors(0, client.GetPartitionCount());
+  TL_RETURN_IF_ERROR(ConvertBatchError(RunTask(
+      job.resources().environment, {copy_batch, [&] { return job.CheckRunning(); }, kLoadLimits},
+      cursors, client.GetPartitionCount() / kPartitionsPerWriter)));
+  uint64_t entry_count = 0;
+  for (const Cursor& cursor : cursors) entry_count += cursor.row_count();
   return entry_count;
 }
 
@@ -157,10 +147,11 @@ Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t e
   const auto check_running = [&] { return job.CheckRunning(); };
   // The merge reads the row store, which a staged commit reaches only after its acknowledgement.
   // Any fence waits for those commits, and that of version 0 refuses no statement.
-  TL_RETURN_IF_ERROR(RetryTransientErrors([&]() -> Status {
-    TL_RETURN_IF_ERROR(check_running());
+  const auto wait_for_commits = [&](Cursor& /*cursor*/) {
     return resources.data_client->RaiseTableBarrier({table.id, 0}, {});
-  }));
+  };
+  TL_RETURN_IF_ERROR(ConvertBatchError(
+      RunSingleBatch(resources.environment, {wait_for_commits, check_running, kLoadLimits})));
   uint64_t entry_count = 0;
   const auto build_partition = [&](PartitionId partition) -> Status {
     TL_ASSIGN_OR_RETURN(const uint64_t count,
@@ -169,7 +160,7 @@ Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t e
     entry_count += count;
     return OkStatus();
   };
-  TL_RETURN_IF_ERROR(RunInEachPartition(resources, kMaxFiberCount, build_partition));
+  TL_RETURN_IF_ERROR(RunInEachPartition(resources, SIZE_MAX, build_partition));
   if (entry_count == expected_entry_count) return OkStatus();
   return MakeError(
       errors::kInternal,
@@ -179,14 +170,13 @@ Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t e
 
 Status IngestRuns(const Resources& resources, const catalog::Table& table, access::LoadId load_id,
                   const Cursor& cursor) {
-  const size_t partition_count = cursor.end_partition() - cursor.partition();
-  return RunInParallel(resources.environment.loop, partition_count, partition_count,
-                       [&](size_t index) {
-                         const PartitionId partition = cursor.partition() + index;
-                         return AdvanceLoad(resources, table, partition, load_id,
-                                            access::LoadStage::kIngest, OkStatus)
-                             .status();
-                       });
+  const auto ingest = [&](PartitionId partition) {
+    return AdvanceLoad(resources, table, partition, load_id, access::LoadStage::kIngest, OkStatus)
+        .status();
+  };
+  return RunOncePerPartition(resources.environment,
+                             MakeCursors(cursor.partition(), cursor.end_partition()), SIZE_MAX,
+                             kNoRetries, ingest);
 }
 
 }  // namespace twinleaf::ddl

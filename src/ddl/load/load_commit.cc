@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/errors.h"
+#include "ddl/jobs/task_executor.h"
 #include "ddl/load/bulk_load.h"
 #include "ddl/parallel.h"
 #include "execution/maintenance/schema_change.h"
@@ -10,12 +11,12 @@
 namespace twinleaf::ddl {
 namespace {
 
-constexpr size_t kMaxFiberCount = 512;
 constexpr Duration kWatchPeriod = std::chrono::milliseconds(500);
 
-Status RunInAllPartitions(const Resources& resources, absl::FunctionRef<Status(size_t)> run) {
-  return RunInParallel(resources.environment.loop, resources.data_client->GetPartitionCount(),
-                       kMaxFiberCount, run);
+Status RunInAllPartitions(const Resources& resources, absl::FunctionRef<Status(PartitionId)> run) {
+  return RunOncePerPartition(resources.environment,
+                             MakeCursors(0, resources.data_client->GetPartitionCount()), SIZE_MAX,
+                             kNoRetries, run);
 }
 
 Status CheckStoredRows(const Resources& resources, const catalog::TablePointer& table,
