@@ -67,6 +67,22 @@ TEST_F(RestoredConstraintTest, RepeatedUniqueValuesAreRestoredAndReported) {
   Execute("ALTER TABLE t ADD UNIQUE (a)");
 }
 
+TEST_F(RestoredConstraintTest, RunsThatStartWithTheRepeatedValueAreAllMerged) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a INT, GLOBAL KEY (a))");
+  Execute("INSERT INTO t VALUES (1, 7)");
+  // Some of these pairs of rows are in different partitions.
+  for (int id = 2; id <= 6; ++id) {
+    Execute(fmt::format("INSERT INTO t VALUES ({}, 7)", id));
+    EditTables([](catalog::Table& table) { table.indexes[1].is_unique = true; });
+    Execute(fmt::format("BACKUP DATABASE shop TO 'pair{}'", id));
+    EXPECT_THAT(Query(fmt::format("RESTORE DATABASE copied FROM 'pair{}'", id)),
+                StartsWith("OK 2"));
+    Execute("DROP DATABASE copied");
+    EditTables([](catalog::Table& table) { table.indexes[1].is_unique = false; });
+    Execute("DELETE FROM t WHERE id > 1");
+  }
+}
+
 TEST_F(RestoredConstraintTest, RowsWithOnePrimaryKeyGetAHiddenKey) {
   Execute("CREATE TABLE t (id INT, owner INT, PRIMARY KEY (id, owner), SHARD KEY (owner))");
   InsertRows(2);
