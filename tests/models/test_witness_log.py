@@ -30,7 +30,7 @@ SAFEGUARD_BOUNDS = {
 }
 
 
-@pytest.mark.parametrize("bounds", [ONE_RECOVERY, TWO_RECOVERIES])
+@pytest.mark.parametrize("bounds", [ONE_RECOVERY, TWO_RECOVERIES, RESTART_OF_SUCCESSOR])
 def test_recovery_from_witnesses_is_safe(tmp_path: Path, bounds: tuple[str, ...]) -> None:
     assert count_violations("witness_log.pml", tmp_path, *bounds) == 0
 

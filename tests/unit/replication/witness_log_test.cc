@@ -251,26 +251,44 @@ TEST_F(WitnessLogTest, WitnessThatHasLostItsFenceDoesNotReviveTheFormerPrimary) 
   }
 }
 
-TEST_F(WitnessLogTest, ReplacedWitnessesGrantNoLeaseButKeepTheirRecords) {
-  options_.leaf_count = 8;
-  StartSoloLeaf();
-  cluster_->RunFor(10s);
-  cluster_->master.detects_failures = false;
-  cluster_->master.uninformed_node_ids.insert(kSoloLeaf);
-  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) {
-    cluster_->StartLeaf(id + 3);
-    cluster_->master.disconnected_node_ids.insert(id);
-    cluster_->master.SetDown(id, true);
+// The map names three new witnesses.
+class ReplacedWitnessTest : public WitnessLogTest {
+ protected:
+  void SetUp() override {
+    options_.leaf_count = 8;
+    StartSoloLeaf();
+    cluster_->RunFor(10s);
+    cluster_->master.detects_failures = false;
+    cluster_->master.uninformed_node_ids.insert(kSoloLeaf);
+    for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) {
+      cluster_->StartLeaf(id + 3);
+      cluster_->master.disconnected_node_ids.insert(id);
+      cluster_->master.SetDown(id, true);
+    }
+    cluster_->RunFor(500ms);
+    cluster_->master.holds_requests = true;
+    cluster_->master.uninformed_node_ids.clear();
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return !cluster_->master.held_requests.empty(); }));
+    // The solo leaf never learns that its request has succeeded, and still reaches the old
+    // witnesses.
+    cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+    cluster_->master.holds_requests = false;
+    cluster_->master.ApplyRequest(cluster_->master.held_requests.front());
+    ASSERT_THAT(GetPartition().witness_ids(), ElementsAre(6, 7, 8));
   }
-  cluster_->RunFor(500ms);
-  cluster_->master.holds_requests = true;
-  cluster_->master.uninformed_node_ids.clear();
-  ASSERT_TRUE(cluster_->WaitUntil([&] { return !cluster_->master.held_requests.empty(); }));
-  // The solo leaf never learns that its request has succeeded, and still reaches the old witnesses.
-  cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
-  cluster_->master.holds_requests = false;
-  cluster_->master.ApplyRequest(cluster_->master.held_requests.front());
-  ASSERT_THAT(GetPartition().witness_ids(), ElementsAre(6, 7, 8));
+};
+
+TEST_F(ReplacedWitnessTest, FormerWitnessesSupplyTheRecordsThatWereNotCopied) {
+  cluster_->master.SetDown(kSoloLeaf, true);
+  ExpectTakeover();
+}
+
+TEST_F(ReplacedWitnessTest, FormerWitnessesAloneGrantNoLease) {
+  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) {
+    cluster_->master.SetDown(id, false);
+    SetPartitioned(kStaleLeaf, id, true);
+  }
+  cluster_->RunFor(3s);
   cluster_->master.SetDown(kSoloLeaf, true);
   cluster_->StartLeaf(kStaleLeaf);
   ExpectServiceFrom(kStaleLeaf);
@@ -415,6 +433,8 @@ TEST_F(WitnessLogTest, NewPrimaryRestartsAlthoughAnUnfencedWitnessHasALaterPosit
   cluster_->StartLeaf(kStaleLeaf);
   ASSERT_TRUE(cluster_->WaitUntil([&] { return cluster_->IsInSync(0, kStaleLeaf); }));
   LoseLeaf(kStaleLeaf);
+  // Without X and Y, the former primary publishes the positions of its uncommitted records.
+  for (const NodeId id : {kWitnessX, kWitnessY}) SetPartitioned(kSoloLeaf, id, true);
   cluster_->is_writing = true;
   cluster_->RunFor(1s);
   LoseLeaf(kSoloLeaf);
