@@ -183,9 +183,9 @@ Status ChangeNode(MapEditor& editor, const NodeChange& change, const std::string
         abandoned_ids.insert(named->id());
       }
     }
-    TL_RETURN_IF_ERROR(AbandonCopies(editor, *node, abandoned_ids));
+    TL_RETURN_IF_ERROR(AbandonCopies(editor, change, *node, abandoned_ids));
   } else if (change.accepts_data_loss()) {
-    TL_RETURN_IF_ERROR(ForceCopies(editor, *node));
+    TL_RETURN_IF_ERROR(ForceCopies(editor, change, *node));
   }
   if (change.action() == NodeChange::REMOVE) return RemoveNode(editor, *node);
   if (node->role() != Node::LEAF) {

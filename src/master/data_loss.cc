@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <tuple>
 #include <utility>
 
@@ -13,6 +14,7 @@ namespace {
 using topology::ClusterState;
 using topology::Copy;
 using topology::Node;
+using topology::NodeChange;
 using topology::Partition;
 
 // A copy without a boot id has never been in sync, so it is empty or partial.
@@ -41,6 +43,26 @@ const Node* FindSurvivingLeaf(const ClusterState& state, const Partition& partit
   return survivor;
 }
 
+// The map does not show that a disk is a stale image, or how far a copy has caught up. So this
+// returns the running leaf whose copy of partition `id` has a longer log than that of `chosen`, if
+// there is one, and otherwise `chosen`.
+const Node& PreferLongestLog(const ClusterState& state, PartitionId id, const Node& chosen,
+                             const NodeChange& change) {
+  std::map<NodeId, LogPosition> ends;
+  for (const NodeChange::LogEnd& end : change.log_ends()) {
+    if (end.partition_id() == id) ends[end.node_id()] = {end.epoch(), end.lsn()};
+  }
+  if (!ends.contains(chosen.id())) return chosen;
+  const Partition& partition = state.partitions(static_cast<int>(id));
+  const Node* longest = &chosen;
+  for (const Copy& copy : partition.copies()) {
+    const Node* leaf = FindNode(state, copy.node_id());
+    if (leaf != nullptr && !leaf->is_down() && ends[leaf->id()] > ends[longest->id()])
+      longest = leaf;
+  }
+  return *longest;
+}
+
 // A primary without a replica needs no lease, so only the map keeps aggregators away from it.
 Status CheckAggregatorsAreUp(const ClusterState& state, const Node& leaf) {
   for (const Node& node : state.nodes()) {
@@ -56,7 +78,8 @@ Status CheckAggregatorsAreUp(const ClusterState& state, const Node& leaf) {
 
 }  // namespace
 
-Status AbandonCopies(MapEditor& editor, const Node& leaf, const std::set<NodeId>& abandoned_ids) {
+Status AbandonCopies(MapEditor& editor, const NodeChange& change, const Node& leaf,
+                     const std::set<NodeId>& abandoned_ids) {
   ClusterState& state = editor.state();
   if (!leaf.is_down()) {
     return MakeError(errors::kInvalidArgument, "'{}' is running, so FORCE does not apply",
@@ -82,7 +105,8 @@ Status AbandonCopies(MapEditor& editor, const Node& leaf, const std::set<NodeId>
           id, survivor->name());
     }
     if (is_primary) TL_RETURN_IF_ERROR(CheckAggregatorsAreUp(state, leaf));
-    AcceptDataLoss(survivor->id(), MakeLeafLookup(state), &partition);
+    AcceptDataLoss(PreferLongestLog(state, id, *survivor, change).id(), MakeLeafLookup(state),
+                   &partition);
     ++partition_count;
   }
   if (partition_count == 0) return OkStatus();
@@ -93,10 +117,11 @@ Status AbandonCopies(MapEditor& editor, const Node& leaf, const std::set<NodeId>
 
 // A primary that has refused serves again only with its replica's lease or in a new epoch, so no
 // aggregator needs to be fenced from it.
-Status ForceCopies(MapEditor& editor, const Node& leaf) {
+Status ForceCopies(MapEditor& editor, const NodeChange& change, const Node& leaf) {
   ClusterState& state = editor.state();
   int partition_count = 0;
-  for (Partition& partition : *state.mutable_partitions()) {
+  for (int id = 0; id < state.partitions_size(); ++id) {
+    Partition& partition = *state.mutable_partitions(id);
     const Copy* copy = FindCopy(partition, leaf.id());
     if (copy == nullptr || leaf.is_down() || partition.refusal() == Partition::NO_REFUSAL) continue;
     // A map from old disks does not know what a diverged copy holds.
@@ -108,6 +133,10 @@ Status ForceCopies(MapEditor& editor, const Node& leaf) {
     if (partition.refusal() == Partition::EMPTY_COPY && partition.primary_node_id() == leaf.id()) {
       const Node* other = FindSurvivingLeaf(state, partition, {leaf.id()});
       if (other != nullptr && WasComplete(*FindCopy(partition, other->id()))) survivor = other;
+    }
+    // Neither of two diverged logs is a prefix of the other, so the operator chooses.
+    if (partition.refusal() != Partition::DIVERGED_COPY) {
+      survivor = &PreferLongestLog(state, id, *survivor, change);
     }
     if (AcceptDataLoss(survivor->id(), MakeLeafLookup(state), &partition)) ++partition_count;
   }

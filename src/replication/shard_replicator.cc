@@ -525,6 +525,9 @@ void ShardReplicator::FillStatus(topology::NodeStatus& status) const {
     entry->set_committed_lsn(copy.state.log.committed().lsn);
     if (copy.primary && copy.primary->IsStarted() && !copy.primary->is_blocked()) {
       entry->set_state(topology::CopyStatus::SERVING);
+    } else if (!copy.state.is_corrupt) {
+      entry->set_last_epoch(copy.state.log.last().epoch);
+      entry->set_last_lsn(copy.state.log.last().lsn);
     }
     if (copy.replica) copy.replica->FillStatus(entry);
   }

@@ -159,6 +159,19 @@ Status WaitForClusterVersion(Session& session) {
   }
 }
 
+void AddLogEnds(const topology::ClusterStatus& status, topology::NodeChange& change) {
+  for (const topology::PartitionStatus& partition : status.partitions) {
+    for (const auto& [node_id, copy] : partition.copies) {
+      if (!copy.has_last_lsn()) continue;
+      topology::NodeChange::LogEnd& end = *change.add_log_ends();
+      end.set_partition_id(copy.partition_id());
+      end.set_node_id(node_id);
+      end.set_epoch(copy.last_epoch());
+      end.set_lsn(copy.last_lsn());
+    }
+  }
+}
+
 Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange::Action action,
                    SqlThread& thread) {
   topology::MapChange change;
@@ -168,6 +181,7 @@ Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange:
                                       : topology::Node::LEAF);
   change.mutable_node()->mutable_nodes()->Add(statement.nodes.begin(), statement.nodes.end());
   change.mutable_node()->set_accepts_data_loss(statement.is_forced);
+  if (statement.is_forced) AddLogEnds(thread.QueryClusterStatus(), *change.mutable_node());
   return thread.SubmitChange(std::move(change));
 }
 
