@@ -36,10 +36,6 @@ RowId HashOrigin(const RowOrigin& origin) {
   return {hash.high64, hash.low64};
 }
 
-StatusOr<KeyChangeRecord> DecodeOptionalEntry(const std::optional<std::string>& value) {
-  return value ? KeyChangeRecord::Decode(*value) : KeyChangeRecord();
-}
-
 // A stored entry that has an origin.
 struct Arrival {
   PartitionId holder = 0;
@@ -183,7 +179,7 @@ class KeyChangeReplay {
     }
     TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(states));
     for (size_t i = 0; i < moves.size(); ++i) {
-      TL_ASSIGN_OR_RETURN(const KeyChangeRecord state, DecodeOptionalEntry(values[i]));
+      TL_ASSIGN_OR_RETURN(const KeyChangeRecord state, KeyChangeRecord::DecodeOptional(values[i]));
       const RowOrigin& origin = moves[i].origin;
       // An old disk can have a state that had expired before the move.
       const bool is_same_row = origin.previous_timestamp == 0
@@ -231,7 +227,8 @@ class KeyChangeReplay {
       const Arrival& move = moves[i];
       const size_t index = first_indexes.try_emplace(addresses[2 * i + 1].key, 2 * i).first->second;
       if (const std::optional<std::string>& other_row = values[index]) {
-        TL_ASSIGN_OR_RETURN(const KeyChangeRecord state, DecodeOptionalEntry(values[index + 1]));
+        TL_ASSIGN_OR_RETURN(const KeyChangeRecord state,
+                            KeyChangeRecord::DecodeOptional(values[index + 1]));
         if (state.timestamp > move.timestamp) {
           TL_RETURN_IF_ERROR(displace_row_(move.row, transaction));
           continue;
@@ -269,7 +266,8 @@ Status DeleteUnchangedEntries(Entries entries, uint64_t max_timestamp,
   for (size_t i = 0; i + 1 < entries.size(); ++i) {
     if (values[i] == entries[i].value) transaction.DeleteEntry(entries[i]);
   }
-  TL_ASSIGN_OR_RETURN(const KeyChangeRecord earlier, DecodeOptionalEntry(values.back()));
+  TL_ASSIGN_OR_RETURN(const KeyChangeRecord earlier,
+                      KeyChangeRecord::DecodeOptional(values.back()));
   entries.back().value = KeyChangeRecord{std::max(earlier.timestamp, max_timestamp)}.Encode();
   transaction.PutEntry(entries.back());
   return OkStatus();

@@ -5,6 +5,7 @@
 
 #include "execution/malformed_error.h"
 #include "execution/write/entry_writer.h"
+#include "types/key_encoding.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -78,11 +79,28 @@ std::string MakeKeyChangePrefix(catalog::StorageId index_id, KeyChangeRecordKind
   return MakeKeyChangePrefix(index_id) + static_cast<char>(kind);
 }
 
-Status WriteKeyChangeRecords(RowMove move, EntryWriter& entries) {
+RowMove::Address RowArrival::LocateRecord(KeyChangeRecordKind kind) const {
+  const KeyChangeRecordKey key{address.partition, address.key,
+                               kind == KeyChangeRecordKind::kKeyState ? 0 : timestamp};
+  return {address.partition, key.Encode(index_id, kind)};
+}
+
+Status PutMoveRecords(const StoredMove& move, KeyChangeRecord record, EntryWriter& entries) {
+  const auto [target, key] = move.arrival.LocateRecord(KeyChangeRecordKind::kMove);
+  const std::string arrival = KeyChangeRecord{record.timestamp, record.origin}.Encode();
+  const std::string value = std::exchange(record, {}).Encode();
+  for (const PartitionId holder : move.holders) {
+    if (holder == target) continue;
+    TL_RETURN_IF_ERROR(entries.Apply(holder, {Mutation::Kind::kPut, key, value}, {}));
+  }
+  return entries.Apply(target, {Mutation::Kind::kPut, key, arrival}, {});
+}
+
+StatusOr<StoredMove> WriteKeyChangeRecords(RowMove move, EntryWriter& entries) {
   const RowMove::Address& source = move.source;
   const RowMove::Address& target = move.target;
   TL_ASSIGN_OR_RETURN(const KeyChangeRecord source_state, ReadKeyState(move, source, entries));
-  if (move.needs_earlier_move && !source_state.origin) return OkStatus();
+  if (move.needs_earlier_move && !source_state.origin) return StoredMove();
   TL_ASSIGN_OR_RETURN(const KeyChangeRecord target_state, ReadKeyState(move, target, entries));
   const uint64_t timestamp =
       std::max({move.timestamp, source_state.timestamp + 1, target_state.timestamp + 1});
@@ -104,15 +122,21 @@ Status WriteKeyChangeRecords(RowMove move, EntryWriter& entries) {
     TL_RETURN_IF_ERROR(put(target.partition, move.MakeStateKey(target), arrival));
   }
 
-  const bool is_local = source.partition == target.partition;
-  if (is_local && !move.holder) return OkStatus();
-  const std::string key = KeyChangeRecordKey{target.partition, target.key, timestamp}.Encode(
-      move.index_id, KeyChangeRecordKind::kMove);
+  if (source_state.origin) {
+    const RowArrival previous{move.index_id, source, source_state.timestamp};
+    TL_RETURN_IF_ERROR(
+        put(source.partition, previous.LocateRecord(KeyChangeRecordKind::kSuccessor).key,
+            KeyChangeRecord{timestamp, RowOrigin{target.partition, target.key}}.Encode()));
+  }
+
+  StoredMove stored{{move.index_id, target, timestamp}};
+  if (source.partition != target.partition) stored.holders.push_back(source.partition);
+  if (move.holder) stored.holders.push_back(*move.holder);
+  if (stored.holders.empty()) return stored;
+  stored.row_hash = HashShardKey(move.row);
   entry.row = std::move(move.row);
-  const std::string value = std::exchange(entry, {}).Encode();
-  if (!is_local) TL_RETURN_IF_ERROR(put(source.partition, key, value));
-  if (move.holder) TL_RETURN_IF_ERROR(put(*move.holder, key, value));
-  return put(target.partition, key, arrival);
+  TL_RETURN_IF_ERROR(PutMoveRecords(stored, std::move(entry), entries));
+  return stored;
 }
 
 }  // namespace twinleaf::execution

@@ -1,6 +1,9 @@
 #ifndef TWINLEAF_EXECUTION_RECOVERY_KEY_CHANGE_RECORD_H_
 #define TWINLEAF_EXECUTION_RECOVERY_KEY_CHANGE_RECORD_H_
 
+#include <absl/container/inlined_vector.h>
+
+#include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -37,11 +40,17 @@ enum class KeyChangeRecordKind : uint8_t {
   kMove,
   // A repair has decided which row has this key.
   kRepairedKey,
+  // The move that has followed an arrival, in the arrival's partition. Its origin is the next key.
+  kSuccessor,
 };
 
 struct KeyChangeRecord {
   std::string Encode() const;
   static StatusOr<KeyChangeRecord> Decode(std::string_view bytes);
+  // Returns an empty record if there are no `bytes`.
+  static StatusOr<KeyChangeRecord> DecodeOptional(const std::optional<std::string>& bytes) {
+    return bytes ? Decode(*bytes) : KeyChangeRecord();
+  }
 
   // Increases with each move of a row, and with each move from or to a key.
   uint64_t timestamp = 0;
@@ -56,7 +65,7 @@ struct KeyChangeRecordKey {
 
   PartitionId partition = 0;
   std::string_view row_key;
-  uint64_t timestamp = 0;  // Only for kMove.
+  uint64_t timestamp = 0;  // Only for kMove and kSuccessor.
 };
 
 // The prefix of all key change records. The entry with just this key has the highest timestamp of
@@ -68,7 +77,7 @@ std::string MakeKeyChangePrefix(catalog::StorageId index_id, KeyChangeRecordKind
 // The source and the target are equal for a row that only enters, leaves or stays in the index.
 struct RowMove {
   struct Address {
-    bool operator==(const Address&) const = default;
+    auto operator<=>(const Address&) const = default;
 
     PartitionId partition = 0;
     std::string key;
@@ -88,8 +97,29 @@ struct RowMove {
   bool needs_earlier_move = false;    // Nothing is stored for a row that has never moved.
 };
 
+// Identifies a move by its target.
+struct RowArrival {
+  auto operator<=>(const RowArrival&) const = default;
+
+  // Returns the address of its record of `kind` in the target partition.
+  RowMove::Address LocateRecord(KeyChangeRecordKind kind) const;
+
+  catalog::StorageId index_id = 0;
+  RowMove::Address address;
+  uint64_t timestamp = 0;
+};
+
+struct StoredMove {
+  RowArrival arrival;
+  absl::InlinedVector<PartitionId, 2> holders;  // The partitions whose kMove records have the row.
+  uint64_t row_hash = 0;
+};
+
+// Writes `record` in the holders of `move`, and without its row in the target partition.
+Status PutMoveRecords(const StoredMove& move, KeyChangeRecord record, EntryWriter& entries);
+
 // Stores `move`. It reads the two entries of RowMove::MakeStateKey().
-Status WriteKeyChangeRecords(RowMove move, EntryWriter& entries);
+StatusOr<StoredMove> WriteKeyChangeRecords(RowMove move, EntryWriter& entries);
 
 }  // namespace twinleaf::execution
 

@@ -128,7 +128,10 @@ Status PrepareMoves(std::span<const IndexCodec> codecs, RowView old_row, RowView
       continue;
     }
     move.source = source.value_or(move.target);
-    if (!PlaceMove(is_replacement, entries, move)) continue;
+    if (!PlaceMove(is_replacement, entries, move)) {
+      if (move.source != move.target) entries.ReportUnrecordedMove(move.index_id);
+      continue;
+    }
     if (has_target) codec.EncodeValue(new_row, &move.row);
     moves->push_back(std::move(move));
   }

@@ -164,7 +164,7 @@ std::optional<access::MoveRecordPlacement> LocalEntryWriter::PlaceMoveRecord(
 
 Status LocalEntryWriter::RecordMove(RowMove move) {
   move.source.partition = move.target.partition = partition_.GetPartitionId();
-  return WriteKeyChangeRecords(std::move(move), *this);
+  return WriteKeyChangeRecords(std::move(move), *this).status();
 }
 
 LoadedProgramPointer LoadMutationProgram() { return std::make_shared<MutationProgram>(); }
@@ -177,6 +177,7 @@ ProgramPointer MakeMutationProgram(std::vector<access::TableVersion> tables,
 
 Status RemoteEntryWriter::Apply(PartitionId partition, const Mutation& mutation,
                                 const Constraint& constraint) {
+  if (mutation.kind < Kind::kLockAndGet) moved_rows_.HandleWrite(partition, mutation.key);
   if (held_charge_ == nullptr || IsRead(mutation))
     return AddToBatch(partition, mutation, constraint);
   if (mutation.kind < Kind::kLockAndGet && mutation.kind != Kind::kDeleteIfEqual) {
@@ -335,6 +336,7 @@ void RemoteEntryWriter::UpdateKnownEntry(PartitionId partition, const Mutation& 
 Status RemoteEntryWriter::RecordMove(RowMove move) {
   const size_t size =
       sizeof(RowMove) + move.source.key.size() + move.target.key.size() + move.row.size();
+  moved_rows_.WatchTarget(move);
   pending_moves_.push_back(std::move(move));
   if (held_charge_ != nullptr) return held_charge_->Add(size);
   pending_move_size_ += size;
@@ -358,7 +360,10 @@ Status RemoteEntryWriter::WritePendingMoves() {
     TL_RETURN_IF_ERROR(AddToBatch(partition, MakeRead(key, LockMode::kExclusive), {}));
   }
   TL_RETURN_IF_ERROR(SendBatch(/*is_last=*/false));
-  for (RowMove& move : moves) TL_RETURN_IF_ERROR(WriteKeyChangeRecords(std::move(move), *this));
+  for (RowMove& move : moves) {
+    TL_ASSIGN_OR_RETURN(StoredMove stored, WriteKeyChangeRecords(std::move(move), *this));
+    if (!stored.holders.empty()) moved_rows_.AddStoredMove(std::move(stored));
+  }
   for (const EntryAddress& address : states) known_entries_.erase(address);
   return OkStatus();
 }
@@ -369,7 +374,8 @@ Status RemoteEntryWriter::SendAll(bool is_last) {
         AddToBatch(write.partition, {write.kind, write.key, write.value}, write.constraint));
   }
   if (!pending_moves_.empty()) TL_RETURN_IF_ERROR(WritePendingMoves());
-  return SendBatches(is_last);
+  TL_RETURN_IF_ERROR(SendBatches(is_last));
+  return moved_rows_.RefreshRecords(channel_, program_->tables);
 }
 
 Status RemoteEntryWriter::SendBatches(bool is_last) {

@@ -18,6 +18,7 @@
 #include "execution/call_channel.h"
 #include "execution/memory_budget.h"
 #include "execution/recovery/key_change_record.h"
+#include "execution/recovery/moved_row_refresh.h"
 #include "execution/table_codec.h"
 
 // Every write ends as mutations of key-value entries. The code that turns rows into mutations runs
@@ -87,6 +88,7 @@ class EntryWriter {
       PartitionId /*partition*/, catalog::StorageId /*index_id*/) {
     return std::nullopt;
   }
+  virtual void ReportUnrecordedMove(catalog::StorageId /*index_id*/) {}
 
   // Stores the key change records of `move`. Call it after the mutations of the row.
   virtual Status RecordMove(RowMove move) = 0;
@@ -164,6 +166,9 @@ class RemoteEntryWriter final : public EntryWriter {
     if (partition == kEveryPartition) return std::nullopt;
     return channel_.session().PlaceMoveRecord(partition, index_id);
   }
+  void ReportUnrecordedMove(catalog::StorageId index_id) override {
+    channel_.session().ReportUnrecordedMove(index_id);
+  }
   Status RecordMove(RowMove move) override;
   Status Flush() override { return SendAll(/*is_last=*/false); }
 
@@ -238,6 +243,7 @@ class RemoteEntryWriter final : public EntryWriter {
   std::vector<HeldWrite> held_writes_;
   std::vector<RowMove> pending_moves_;
   size_t pending_move_size_ = 0;
+  MovedRowTracker moved_rows_;
   // Locked entries as the statement's mutations leave them. An absent entry has no value.
   absl::flat_hash_map<EntryAddress, std::optional<std::string>> known_entries_;
 };

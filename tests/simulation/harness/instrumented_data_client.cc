@@ -47,6 +47,12 @@ class InstrumentedDataClient::Session final : public access::DataSession {
                                                              uint32_t index_id) override {
     return session_->PlaceMoveRecord(partition, index_id);
   }
+  void ReportUnrecordedMove(uint32_t index_id) override {
+    session_->ReportUnrecordedMove(index_id);
+  }
+  std::unique_ptr<access::CommitHook>* GetCommitHookSlot() override {
+    return session_->GetCommitHookSlot();
+  }
   const access::WriteConflicts* GetWriteConflicts() const override {
     return session_->GetWriteConflicts();
   }
