@@ -29,6 +29,8 @@ enum class StoredFormat : uint8_t {
   kRowStore,
   kRebuildManifest,
   kCopyArchive,
+  kLog,
+  kWithdrawals,
 };
 
 struct FormatChange {
@@ -43,6 +45,8 @@ inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kRowStore, 1, cluster_version::kBaseline},
     {StoredFormat::kRebuildManifest, 1, cluster_version::kBaseline},
     {StoredFormat::kCopyArchive, 1, cluster_version::kBaseline},
+    {StoredFormat::kLog, 2, cluster_version::kBaseline},
+    {StoredFormat::kWithdrawals, 1, cluster_version::kBaseline},
 };
 
 // Returns the version of `format` that a node writes while `active_version` is active.

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "ddl/jobs/job.h"
+#include "ddl/recovery/data_loss_report.h"
 #include "introspection/virtual_table.h"
 #include "topology/placement.h"
 
@@ -142,6 +143,28 @@ void GenerateEvents(MetadataSource& source, RowWriter& writer) {
   }
 }
 
+void GenerateDataLoss(MetadataSource& source, RowWriter& writer) {
+  const topology::ClusterMapPointer map = source.GetMap();
+  const auto reports = ddl::ListDataLossReports(map->state().catalog());
+  if (!reports.ok()) return;
+  for (const ddl::DataLossReport& report : *reports) {
+    const ddl::LossSummary loss = ddl::SummarizeLoss(report);
+    const bool is_complete =
+        &report != &reports->back() ||
+        !map->state().catalog().entries().contains(ddl::kOpenDataLossReportKey);
+    for (const auto& finding : report.findings()) {
+      const bool has_table = !finding.table_name().empty();
+      if (has_table && !source.IsListed(finding.database(), finding.table_name())) continue;
+      writer.AddRow({report.id(),
+                     absl::AsciiStrToLower(ddl::DataLossReport::Finding::Kind_Name(finding.kind())),
+                     NullUnless(has_table, finding.database()),
+                     NullUnless(has_table, finding.table_name()), loss.partitions,
+                     FormatUtcTime(loss.begin_microseconds), FormatUtcTime(loss.end_microseconds),
+                     FormatBoolean(is_complete), ddl::DescribeFinding(report, loss, finding)});
+    }
+  }
+}
+
 std::string DescribeCurrentTask(const ddl::Job& job) {
   if (job.is_queued()) return "wait for other jobs";
   if (job.owner_node_id() != 0) return "copy rows";
@@ -207,6 +230,10 @@ constexpr VirtualTable kTables[] = {
      "COMMITTED_LSN:int COPIED_BYTES:int",
      GeneratePartitions},
     {"CLUSTER_EVENTS", "EVENT_TIME:time MAP_VERSION:int KIND NODE DETAIL", GenerateEvents},
+    {"DATA_LOSS",
+     "FORCE_ID:int KIND TABLE_SCHEMA:name TABLE_NAME:name PARTITIONS START_TIME:time "
+     "END_TIME:time IS_COMPLETE DETAIL",
+     GenerateDataLoss},
     {"SCHEMA_JOBS",
      "JOB_ID:int OPERATION TABLE_SCHEMA:name TABLE_NAME:name STATE CURRENT_TASK "
      "REMAINING_STEP_COUNT:int PROCESSED_ROW_COUNT:int TASK_PERCENT:int START_TIME:time "

@@ -38,6 +38,11 @@ class Reconciler {
         CountCopy(state.partitions(id), copy, state.home_leaf_ids(id));
       }
     }
+    const auto is_lost = [this](const Partition& partition) {
+      return CountAvailableCopies(partition, *this) == 0;
+    };
+    are_logs_needed_ = std::ranges::any_of(state.partitions(), &Partition::unrepaired_epoch) &&
+                       std::ranges::none_of(state.partitions(), is_lost);
   }
 
   // The LeafLookup of the partition rules.
@@ -152,6 +157,7 @@ class Reconciler {
       const Copy& copy = partition.copies(index);
       const NodeId leaf_id = copy.node_id();
       if (leaf_id == home.id() || leaf_id == home.partner_id()) continue;
+      if (are_logs_needed_ && IsCopyAvailable(copy, *this)) continue;
       // A stale copy is kept while there is only one other, since it may catch up from the log.
       // And a primary that restarts before it has logged the drop needs that copy as evidence.
       const Node* leaf = FindLeaf(leaf_id);
@@ -169,6 +175,9 @@ class Reconciler {
   const std::set<NodeId>& cut_node_ids_;
   const std::set<NodeId>& lost_node_ids_;
   absl::flat_hash_map<NodeId, Leaf> leaves_;
+  // The repair after FORCE reads retained logs, which a copy built from a snapshot lacks. False if
+  // a lost pair can delay that repair without limit.
+  bool are_logs_needed_ = false;
 };
 
 }  // namespace

@@ -45,6 +45,10 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
     options.environment = runtime_->CreateLoop(fmt::format("shard-{}", i), Priority::kNormal);
     options.transport = agent_->GetMessenger().AddShard(i, options.environment);
     options.control = CreateControlClient(options.environment);
+    if (i == 0) {
+      TL_RETURN_IF_ERROR(OpenWithdrawalRegistry(options.environment, options.transport,
+                                                /*has_coordinators=*/false));
+    }
     const std::string directory = GetShardDirectory(data_directory_, i);
     const Status status = OpenShard(directory, options);
     if (HasErrorCode(status, errors::kCorruption)) platform_->QuarantineShard(directory);
@@ -62,6 +66,15 @@ Status Node::OpenWitness() {
   TL_ASSIGN_OR_RETURN(witness_, replication::WitnessServer::Open(
                                     environment, transport, agent_->CreateClient(environment),
                                     data_directory_, witness_options_));
+  return OkStatus();
+}
+
+Status Node::OpenWithdrawalRegistry(const io::Environment& environment, rpc::Transport* transport,
+                                    bool has_coordinators) {
+  TL_ASSIGN_OR_RETURN(
+      withdrawal_registry_,
+      transaction::recovery::WithdrawalRegistry::Open(
+          environment, transport, data_directory_ + "/withdrawals", has_coordinators));
   return OkStatus();
 }
 
@@ -89,6 +102,8 @@ Status Node::OpenAggregator(const aggregator::ServerOptions& options) {
                                                              thread.control_client));
     thread.data_client = platform_->WrapDataClient(coordinators_.back().get());
   }
+  TL_RETURN_IF_ERROR(OpenWithdrawalRegistry(sql_threads_[0].environment, sql_threads_[0].transport,
+                                            /*has_coordinators=*/true));
   TL_ASSIGN_OR_RETURN(server_, aggregator::AggregatorServer::Create(options, sql_threads_));
   return OkStatus();
 }

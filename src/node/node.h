@@ -17,6 +17,7 @@
 #include "replication/witness/witness_server.h"
 #include "storage/row_store.h"
 #include "transaction/coordinator/coordinator.h"
+#include "transaction/recovery/withdrawal_registry.h"
 
 // Connects the parts of an aggregator or a leaf. The server program and the simulator both use it.
 namespace twinleaf::node {
@@ -75,6 +76,9 @@ class Node {
  private:
   topology::ControlClient* CreateControlClient(const io::Environment& environment);
   Status OpenWitness();
+  // On the loop and the transport of shard 0.
+  Status OpenWithdrawalRegistry(const io::Environment& environment, rpc::Transport* transport,
+                                bool has_coordinators);
   Status OpenShard(const std::string& directory, leaf::Shard::Options options);
   void NotifyWhenShardsAreIdle(Task callback);
 
@@ -84,6 +88,7 @@ class Node {
   std::string data_directory_;
   replication::WitnessOptions witness_options_;
   std::unique_ptr<replication::WitnessServer> witness_;
+  std::unique_ptr<transaction::recovery::WithdrawalRegistry> withdrawal_registry_;
   std::vector<std::unique_ptr<storage::RowStore>> stores_;
   std::vector<std::unique_ptr<leaf::Shard>> shards_;
   std::vector<std::unique_ptr<transaction::Coordinator>> coordinators_;

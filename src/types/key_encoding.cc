@@ -149,6 +149,18 @@ void AppendKeyPart(const Value& value, const DataType& type, SortOrder order, st
   if (order == SortOrder::kDescending) InvertFrom(start, key);
 }
 
+std::optional<Value> ReadIntegerKeyPart(std::string_view* key) {
+  ByteReader reader(*key);
+  const auto tag = reader.ReadFixed<uint8_t>();
+  const bool negative = tag < kZeroIntegerTag;
+  const size_t byte_count = negative ? kZeroIntegerTag - 1 - tag : tag - kZeroIntegerTag;
+  uint64_t bits = negative ? UINT64_MAX : 0;
+  for (const char byte : reader.ReadRaw(byte_count)) bits = bits << 8 | static_cast<uint8_t>(byte);
+  if (!reader.ok() || byte_count > sizeof(bits)) return std::nullopt;
+  *key = reader.remaining();
+  return negative ? Value::Int(static_cast<int64_t>(bits)) : Value::Uint(bits);
+}
+
 void AppendTruncatedKeyPart(std::string_view text, Collation collation, size_t max_size,
                             std::string* key) {
   // Weighs only the characters that decide the result. With PAD SPACE, the bytes of a space depend

@@ -2,6 +2,7 @@
 #define TWINLEAF_TYPES_KEY_ENCODING_H_
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -20,6 +21,9 @@ enum class SortOrder : uint8_t { kAscending, kDescending };
 // equal have equal bytes, and no part is a prefix of another. So keys also serve for sorting,
 // grouping, DISTINCT and hash joins. All integer types share one encoding, as do all DECIMAL types.
 void AppendKeyPart(const Value& value, const DataType& type, SortOrder order, std::string* key);
+
+// Removes an ascending part from the start of `*key`. Returns nothing unless it is an integer.
+std::optional<Value> ReadIntegerKeyPart(std::string_view* key);
 
 // Like an ascending AppendKeyPart(), with only the first `max_size` bytes of the sort key of
 // `text`. A lower text never has a higher key.

@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "ddl/jobs/constraint_validation.h"
 #include "ddl/parallel.h"
+#include "ddl/recovery/data_loss_reporter.h"
 #include "ddl/recovery/key_change_replay.h"
 #include "ddl/recovery/rewrite_history.h"
 #include "ddl/recovery/table_repair.h"
@@ -108,9 +109,32 @@ std::optional<Job> ForcedRecoveryJob::FindJobWithUnneededRows() {
   return std::nullopt;
 }
 
+ForcedRecoveryJob::Availability ForcedRecoveryJob::GetAvailability() const {
+  return {GetState().term(), SumLossEpochs(GetState()), ListServingPartitions(GetState())};
+}
+
+bool ForcedRecoveryJob::HasOpenReport() const {
+  return GetState().catalog().entries().contains(kOpenDataLossReportKey);
+}
+
+bool ForcedRecoveryJob::CanDecideTransactions() const {
+  return (NeedsRepair() || HasOpenReport()) && !decision_availability_.Includes(GetAvailability());
+}
+
+bool ForcedRecoveryJob::CanFindCutTransactions() const {
+  return HasOpenReport() && !CanDecideTransactions() &&
+         !scan_availability_.Includes(GetAvailability());
+}
+
+bool ForcedRecoveryJob::CanCloseReport() const {
+  return HasOpenReport() && !NeedsRepair() && scan_availability_.Includes(GetAvailability()) &&
+         std::ssize(scan_availability_.serving_partitions) == GetState().partitions_size();
+}
+
 bool ForcedRecoveryJob::HasWork() {
   return IsMaster() &&
-         (NeedsRepair() || GetState().needs_validation() || FindJobWithUnneededRows() ||
+         (NeedsRepair() || CanDecideTransactions() || CanFindCutTransactions() ||
+          CanCloseReport() || GetState().needs_validation() || FindJobWithUnneededRows() ||
           CanDeleteUnusedStorage() || CanDeleteMoveRecords() || CanDeleteKeyChangeRecords());
 }
 
@@ -136,7 +160,13 @@ void ForcedRecoveryJob::HandleMapChange() {
 
 Status ForcedRecoveryJob::RunNextTask() {
   warnings_.clear();
-  if (NeedsRepair()) return RepairTables();
+  if (CanDecideTransactions()) return DecideTransactions();
+  if (NeedsRepair()) {
+    Status status = RepairTables();
+    if (!IsMaster() || !CanFindCutTransactions()) return status;
+  }
+  if (CanFindCutTransactions()) return FindCutTransactions();
+  if (CanCloseReport()) return CloseReport();
   if (GetState().needs_validation()) return ValidateTables();
   if (CanDeleteMoveRecords()) return DeleteMoveRecords();
   const std::optional<Job> job = FindJobWithUnneededRows();
@@ -144,11 +174,52 @@ Status ForcedRecoveryJob::RunNextTask() {
   return CanDeleteUnusedStorage() ? DeleteUnusedStorage() : DeleteKeyChangeRecords();
 }
 
+Status ForcedRecoveryJob::DecideTransactions() {
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  Availability availability = GetAvailability();
+  TL_RETURN_IF_ERROR(CancelUndecidedJobs());
+  DataLossReporter reporter(resources_, store_, map->state());
+  TL_RETURN_IF_ERROR(reporter.RecordLostIntervals());
+  TL_RETURN_IF_ERROR(reporter.DecideTransactions());
+  TL_RETURN_IF_ERROR(AnnounceFindings(map->state()));
+  decision_availability_ = std::move(availability);
+  scan_availability_ = {};
+  return OkStatus();
+}
+
+Status ForcedRecoveryJob::FindCutTransactions() {
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  Availability availability = GetAvailability();
+  TL_RETURN_IF_ERROR(DataLossReporter(resources_, store_, map->state()).RecordCutTransactions());
+  TL_RETURN_IF_ERROR(AnnounceFindings(map->state()));
+  scan_availability_ = std::move(availability);
+  return OkStatus();
+}
+
+Status ForcedRecoveryJob::CloseReport() {
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  TL_RETURN_IF_ERROR(AnnounceFindings(map->state()));
+  return DataLossReporter(resources_, store_, map->state()).CloseReport();
+}
+
+Status ForcedRecoveryJob::AnnounceFindings(const topology::ClusterState& state) {
+  const auto announce = [&](const std::vector<std::string>& warnings) {
+    warnings_.insert(warnings_.end(), warnings.begin(), warnings.end());
+    topology::RepairProgress progress;
+    progress.set_loss_epoch_sum(SumLossEpochs(state));
+    *progress.mutable_table_ids() = GetState().repaired_table_ids();
+    return SubmitProgress(std::move(progress));
+  };
+  return DataLossReporter(resources_, store_, state).AnnounceFindings(announce);
+}
+
 Status ForcedRecoveryJob::RepairTables() {
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
-  // Jobs on the tables that are open again have begun after the cancellation.
   const auto& repaired_ids = map->state().repaired_table_ids();
-  if (repaired_ids.empty()) TL_RETURN_IF_ERROR(CancelUndecidedJobs());
+  TL_ASSIGN_OR_RETURN(const DataLossReport report,
+                      DataLossReporter(resources_, store_, map->state()).ReadReport());
+  const WallTime loss_time(std::chrono::microseconds(SummarizeLoss(report).begin_microseconds));
+  TL_RETURN_IF_ERROR(CancelUndecidedJobs());
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   topology::RepairProgress progress;
   progress.set_loss_epoch_sum(SumLossEpochs(map->state()));
@@ -166,7 +237,7 @@ Status ForcedRecoveryJob::RepairTables() {
   }
   const auto repair_table = [&](size_t index) -> Status {
     const catalog::Table& table = *tables[index];
-    const Status status = RepairCurrentTable(table.id, map->state());
+    const Status status = RepairCurrentTable(table.id, map->state(), loss_time);
     TL_RETURN_IF_ERROR(CheckRepair(map->state()));
     if (status.ok()) {
       table_ids.insert(table.id);
@@ -192,7 +263,8 @@ Status ForcedRecoveryJob::RepairTables() {
     first_error.Update(submit_progress());
   }
   TL_RETURN_IF_ERROR(*result);
-  progress.set_is_complete(first_error.ok());
+  // After the repair, a forced copy can be deleted with the log that the search needs.
+  progress.set_is_complete(first_error.ok() && scan_availability_.Includes(GetAvailability()));
   TL_RETURN_IF_ERROR(submit_progress());
   return first_error;
 }
@@ -244,13 +316,16 @@ Status ForcedRecoveryJob::SubmitProgress(topology::RepairProgress progress) {
 
 Status ForcedRecoveryJob::CheckRepair(const topology::ClusterState& state) const {
   if (IsMaster() && GetState().term() == state.term() &&
-      SumLossEpochs(GetState()) == SumLossEpochs(state))
+      SumLossEpochs(GetState()) == SumLossEpochs(state) && !CanDecideTransactions())
     return OkStatus();
-  return MakeError(errors::kInterrupted,
-                   "The master has changed, or another FORCE command has run");
+  return MakeError(
+      errors::kInterrupted,
+      "The master has changed, a partition has returned, or another FORCE command has run");
 }
 
 Status ForcedRecoveryJob::CancelUndecidedJobs() {
+  // Jobs on the tables that are open again have begun after the cancellation.
+  if (!NeedsRepair() || !GetState().repaired_table_ids().empty()) return OkStatus();
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const Status reason = MakeError(
       errors::kRetryable, "A FORCE command may have discarded writes of the job; run it again");
@@ -267,7 +342,8 @@ Status ForcedRecoveryJob::CancelUndecidedJobs() {
   return OkStatus();
 }
 
-Status ForcedRecoveryJob::RepairCurrentTable(TableId id, const topology::ClusterState& state) {
+Status ForcedRecoveryJob::RepairCurrentTable(TableId id, const topology::ClusterState& state,
+                                             WallTime loss_time) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const catalog::TablePointer table = snapshot->catalog->FindTable(id);
   if (table == nullptr) return OkStatus();
@@ -288,8 +364,11 @@ Status ForcedRecoveryJob::RepairCurrentTable(TableId id, const topology::Cluster
     }
   }
   TL_ASSIGN_OR_RETURN(const RepairResult result,
-                      RepairTable(resources_, store_, state, snapshot->jobs, *table,
+                      RepairTable(resources_, store_, state, snapshot->jobs, loss_time, *table,
                                   &large_scan_count_, [&] { return CheckRepair(state); }));
+  if (result.has_uncertain_moves) {
+    TL_RETURN_IF_ERROR(DataLossReporter(resources_, store_, state).RecordUncertainMoves(*table));
+  }
   // Another FORCE starts the repair again, also in the partitions in which the table is open by
   // then.
   for (const auto& [job_id, job] : snapshot->jobs) {

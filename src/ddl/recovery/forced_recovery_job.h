@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_DDL_RECOVERY_FORCED_RECOVERY_JOB_H_
 #define TWINLEAF_DDL_RECOVERY_FORCED_RECOVERY_JOB_H_
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <set>
@@ -14,32 +15,55 @@
 
 namespace twinleaf::ddl {
 
-// FORCE takes single partitions back, and closes them to clients. While this node is the master,
-// this class repairs each table (table_repair.h) and then opens them for it. It then reports
-// violated constraints. It also deletes the former rows (rewrite_history.h), move records and
-// key change records that no repair can need any more.
+// FORCE rolls single partitions back, and closes them to clients. While this node is the master,
+// this class decides their prepared transactions, repairs each table (table_repair.h) and opens the
+// partitions for it. It then reports cut transactions (data_loss_reporter.h) and violated
+// constraints. It also deletes the former rows (rewrite_history.h), move records and key change
+// records that no repair can need any more.
 class ForcedRecoveryJob {
  public:
   // Both arguments must outlive this object.
   ForcedRecoveryJob(const Resources& resources, CatalogStore& store);
 
  private:
+  // A step that has succeeded is repeated only after an election, a FORCE or a partition's return.
+  struct Availability {
+    bool Includes(const Availability& other) const {
+      return term == other.term && loss_epoch_sum == other.loss_epoch_sum &&
+             std::ranges::includes(serving_partitions, other.serving_partitions);
+    }
+
+    uint64_t term = 0;
+    uint64_t loss_epoch_sum = 0;
+    std::vector<PartitionId> serving_partitions;
+  };
+
   const topology::ClusterState& GetState() const;
   bool IsMaster() const;
   bool NeedsRepair() const;
   // Returns an ended job whose former rows can be deleted, if there is one.
   std::optional<Job> FindJobWithUnneededRows();
+  Availability GetAvailability() const;
+  bool HasOpenReport() const;
+  bool CanDecideTransactions() const;
+  bool CanFindCutTransactions() const;
+  bool CanCloseReport() const;
   bool HasWork();
 
   void HandleMapChange();
   Status RunNextTask();
+  Status DecideTransactions();
+  Status FindCutTransactions();
+  Status CloseReport();
+  Status AnnounceFindings(const topology::ClusterState& state);
   Status RepairTables();
-  // Fails once an election or a FORCE has followed `state`, in which this node was the master.
+  // Fails once an election or a FORCE has followed `state`, in which this node was the master, or
+  // once undecided transactions, for which the caller may be waiting, can be decided.
   Status CheckRepair(const topology::ClusterState& state) const;
   // Their progress in the unrepaired partitions may be lost.
   Status CancelUndecidedJobs();
   // These two add to `warnings_`.
-  Status RepairCurrentTable(TableId id, const topology::ClusterState& state);
+  Status RepairCurrentTable(TableId id, const topology::ClusterState& state, WallTime loss_time);
   Status ValidateTables();
   // Also reports and clears `warnings_`.
   Status SubmitProgress(topology::RepairProgress progress);
@@ -61,6 +85,9 @@ class ForcedRecoveryJob {
   CatalogStore& store_;
   // Of the latest map.
   uint64_t loss_epoch_sum_ = 0;
+  // At the last success of DecideTransactions() and of FindCutTransactions().
+  Availability decision_availability_;
+  Availability scan_availability_;
   std::vector<std::string> warnings_;
   size_t large_scan_count_ = 0;  // See RepairTable().
   bool is_running_ = false;

@@ -82,6 +82,7 @@ Status RetainFormerRows(const topology::ClusterState& state, Job& job) {
     Rewrite::StalePartition& stale = *job.mutable_rewrite()->add_stale_partitions();
     stale.set_id(id);
     stale.set_epoch(state.partitions(id).epoch());
+    stale.set_primary_node_id(state.partitions(id).primary_node_id());
   }
   if (!changes_keys) return OkStatus();
   if (std::ranges::count(state.repaired_table_ids(), job.table_id()) != 0) {

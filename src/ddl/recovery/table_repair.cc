@@ -74,7 +74,7 @@ class TableRepair {
     }
   }
 
-  StatusOr<RepairResult> Run(const JobMap& jobs) {
+  StatusOr<RepairResult> Run(const JobMap& jobs, WallTime loss_time) {
     TL_RETURN_IF_ERROR(LoadRewrites(jobs));
     TL_RETURN_IF_ERROR(ReplayMoves());
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
@@ -105,7 +105,10 @@ class TableRepair {
       TL_RETURN_IF_ERROR(client_.RaiseTableBarrier({table_.id, version}, obsolete_ranges_));
     }
     TL_ASSIGN_OR_RETURN(std::vector<std::string> warnings, ListWarnings());
-    return RepairResult{std::move(violated_index_ids_), std::move(warnings)};
+    TL_ASSIGN_OR_RETURN(const bool lacks_records, LacksKeyChangeRecords(loss_time));
+    return RepairResult{std::move(violated_index_ids_),
+                        lacks_records || LacksFormerRows() || MayLackMoveRecords(),
+                        std::move(warnings)};
   }
 
  private:
@@ -684,6 +687,47 @@ class TableRepair {
     return OkStatus();
   }
 
+  // Returns whether rows may have moved after `loss_time` without records, or with expired ones.
+  StatusOr<bool> LacksKeyChangeRecords(WallTime loss_time) const {
+    TL_ASSIGN_OR_RETURN(const uint64_t counter, client_.ReadLocalMapCounter(primary_.index().id));
+    if (counter == 0 || counter >= access::kHasUnrecordedMoves) return counter != 0;
+    bool has_expired_records = false;
+    const auto test_expiry = [&](const Entries& marks, RepairTransaction&) -> Status {
+      for (const StoredEntry& mark : marks) {
+        TL_ASSIGN_OR_RETURN(const auto record, execution::KeyChangeRecord::Decode(mark.value));
+        has_expired_records |= WallTime(std::chrono::microseconds(record.timestamp)) > loss_time;
+      }
+      return OkStatus();
+    };
+    const std::string key = execution::MakeKeyChangePrefix();
+    TL_RETURN_IF_ERROR(VisitRange(all_partitions_, {key, key + '\0'}, test_expiry));
+    return has_expired_records;
+  }
+
+  // Returns whether a stale disk image has missed a rewrite whose former rows are deleted.
+  bool LacksFormerRows() const {
+    return std::ranges::any_of(key_rewrites_, [this](const KeyRewrite& change) {
+      return change.has_reached_all_copies && !change.missing_partitions.empty() &&
+             change.missing_partitions.size() < all_partitions_.size() && !table_.is_reference &&
+             FindNewPrimaryIndex(*change.definition)->shadow->shard_key !=
+                 change.definition->shard_key;
+    });
+  }
+
+  // Returns whether two pairs have lost a rewrite. Each can have held the other's move records.
+  bool MayLackMoveRecords() const {
+    return std::ranges::any_of(key_rewrites_, [this](const KeyRewrite& change) {
+      if (change.missing_partitions.empty() || table_.is_reference) return false;
+      std::set<NodeId> lost_leaf_ids;
+      for (const Rewrite::StalePartition& stale : change.rewrite->stale_partitions()) {
+        if (state_.partitions(static_cast<int>(stale.id())).loss_epoch() > stale.epoch()) {
+          lost_leaf_ids.insert(stale.primary_node_id());
+        }
+      }
+      return lost_leaf_ids.size() > 1 || lost_leaf_ids.contains(0);
+    });
+  }
+
   StatusOr<std::vector<std::string>> ListWarnings() {
     std::vector<std::string> warnings;
     // An earlier attempt may have filled it.
@@ -694,13 +738,7 @@ class TableRepair {
           "Older rows of table '{0}.{1}' repeat its primary key, and are now in '{0}.{2}'",
           table_.database, table_.name, exception_table->name));
     }
-    const auto lacks_former_rows = [this](const KeyRewrite& change) {
-      return change.has_reached_all_copies && !change.missing_partitions.empty() &&
-             change.missing_partitions.size() < all_partitions_.size() && !table_.is_reference &&
-             FindNewPrimaryIndex(*change.definition)->shadow->shard_key !=
-                 change.definition->shard_key;
-    };
-    if (std::ranges::any_of(key_rewrites_, lacks_former_rows)) {
+    if (LacksFormerRows()) {
       warnings.push_back(
           fmt::format("Table '{}.{}' lacks the rows that ALTER TABLE has moved to an old disk's "
                       "partitions; copy them from a backup",
@@ -749,10 +787,11 @@ bool AreAllPartitionsServing(const topology::ClusterState& state) {
 
 StatusOr<RepairResult> RepairTable(const Resources& resources, CatalogStore& store,
                                    const topology::ClusterState& state, const JobMap& jobs,
-                                   const catalog::Table& table, size_t* large_scan_count,
+                                   WallTime loss_time, const catalog::Table& table,
+                                   size_t* large_scan_count,
                                    absl::FunctionRef<Status()> check_cancellation) {
   return TableRepair(resources, store, state, table, large_scan_count, check_cancellation)
-      .Run(jobs);
+      .Run(jobs, loss_time);
 }
 
 }  // namespace twinleaf::ddl

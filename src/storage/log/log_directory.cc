@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 
 namespace twinleaf::storage {
 namespace {
 
 // Covers the manifest, the frames and the records.
-constexpr uint32_t kLogFormatVersion = 2;
+constexpr uint32_t kLogFormatVersion = GetConstantFormatVersion<StoredFormat::kLog>();
 // It differs only in that no batch has a header, and no segment is retained.
 constexpr uint32_t kUntypedLogFormatVersion = 1;
 constexpr std::string_view kSegmentSuffix = ".log";

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "transaction/recovery/withdrawal_registry.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
@@ -27,6 +28,7 @@ struct ResolutionProgress {
   InDoubtTransaction commit;
   io::FiberEvent event;
   std::optional<Resolution> outcome;
+  bool has_requested_withdrawal = false;
   std::shared_ptr<const void> undecided_commits;  // See StatementWaiter.
 };
 
@@ -50,6 +52,7 @@ void Decide(ResolutionProgress& progress, Resolution resolution) {
 // Any earlier vote may now be withdrawn, so a commit needs a new answer of every participant.
 void RequestWithdrawal(const std::shared_ptr<ResolutionProgress>& progress) {
   const InDoubtTransaction& commit = progress->commit;
+  progress->has_requested_withdrawal = true;
   progress->router->resolver().Start(
       Action::kWithdrawVote, {progress->router->coordinator_id(), commit.transaction}, commit.clock,
       commit.participants, Resolver::kNoTimeout,
@@ -84,7 +87,16 @@ Resolution ResolveCommit(Router& router, StatementWaiter& waiter, InDoubtTransac
                           });
   WaitUntil(router.environment().loop, progress->event, kClientTimeout,
             [&] { return progress->outcome.has_value(); });
-  return std::move(progress->outcome).value_or(Resolution());
+  Resolution outcome = std::move(progress->outcome).value_or(Resolution());
+  const PartitionList& participants = progress->commit.participants;
+  if (outcome.state == TransactionState::kAborted && progress->has_requested_withdrawal &&
+      participants.size() > 1 &&
+      !RegisterWithdrawal(router.recovery_client(),
+                          {router.coordinator_id(), progress->commit.transaction},
+                          participants[0])) {
+    return {};
+  }
+  return outcome;
 }
 
 void AnnounceCommit(Router& router, Timestamp transaction, Timestamp commit_timestamp,

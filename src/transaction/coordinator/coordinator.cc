@@ -8,6 +8,7 @@
 #include "transaction/coordinator/request_batch.h"
 #include "transaction/coordinator/router.h"
 #include "transaction/coordinator/session.h"
+#include "transaction/recovery/recovery_coordinator.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -52,6 +53,8 @@ class RoutingCoordinator final : public Coordinator {
     SchemaVersionBarrier message{.minimum = {table_id, 0}, .waits_for_all_versions = true};
     return RaiseBarrierInAllPartitions(message);
   }
+
+  access::ForcedRecovery* GetForcedRecovery() override { return &forced_recovery_; }
 
   Status RaiseMapCounter(uint32_t id, uint64_t value) override {
     return MapCounter(router_.environment().clock, control_, id).Raise(value);
@@ -123,6 +126,7 @@ class RoutingCoordinator final : public Coordinator {
 
   topology::ControlClient* control_;
   Router router_;
+  recovery::RecoveryCoordinator forced_recovery_{&router_.recovery_client()};
   const MoveRecordPlacer move_record_placer_{&router_, control_, this};
   std::map<uint32_t, uint64_t> pending_counters_;
   io::FiberGroup fibers_{router_.environment().loop};

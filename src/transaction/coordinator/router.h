@@ -18,6 +18,7 @@
 #include "topology/control_client.h"
 #include "transaction/coordinator/scan_admission.h"
 #include "transaction/protocol/channel.h"
+#include "transaction/recovery/recovery_client.h"
 #include "transaction/resolver.h"
 
 namespace twinleaf::transaction {
@@ -166,6 +167,7 @@ class Router {
   uint64_t coordinator_id() const { return coordinator_id_; }
   HybridClock& clock() { return clock_; }
   Resolver& resolver() { return resolver_; }
+  recovery::RecoveryClient& recovery_client() { return recovery_client_; }
   ScanAdmission& scan_admission() { return scan_admission_; }
   size_t link_count() const { return links_.size(); }
 
@@ -233,6 +235,7 @@ class Router {
   Timestamp announced_timestamp_ = 0;
   replication::AcknowledgementTracker acknowledgements_;
   Resolver resolver_;
+  recovery::RecoveryClient recovery_client_{environment_, transport_, control_};
   ScanAdmission scan_admission_;
 
   topology::ClusterMapPointer repair_map_;

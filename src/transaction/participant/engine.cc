@@ -83,6 +83,7 @@ void Engine::HandlePrimaryStarted(PartitionId id, Epoch epoch) {
   auto partition = std::make_shared<Partition>(id, epoch, shard_.log, shard_.store, &shard_.clock);
   shard_.partitions[id] = partition;
   if (!RecoverBranches(shard_, finalizer_, partition)) return HandlePrimaryStopped(id);
+  forced_recovery_.HandlePrimaryStarted(*partition);
   ScheduleTick();
 }
 

@@ -19,6 +19,7 @@
 #include "transaction/participant/shard_state.h"
 #include "transaction/participant/table_lock_fence.h"
 #include "transaction/participant/write_executor.h"
+#include "transaction/recovery/recovery_service.h"
 
 namespace twinleaf::transaction {
 
@@ -122,6 +123,7 @@ class Engine final : public replication::PrimaryObserver {
   ReadExecutor reads_{&shard_};
   WriteExecutor writes_{&shard_, &commits_, &finalizer_, &outcomes_};
   CallAssembler assembler_;
+  recovery::RecoveryService forced_recovery_{&shard_, &finalizer_, &outcomes_};
   io::FiberGroup barrier_fibers_;
 };
 

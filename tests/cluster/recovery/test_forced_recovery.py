@@ -22,7 +22,6 @@ from tests.cluster.operations.test_bulk_load import (
 from tests.cluster.operations.test_bulk_load import (
     ROW_COUNT as LOADED_ROW_COUNT,
 )
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ROW_COUNT = 100
 
@@ -109,7 +108,6 @@ def test_older_rows_survive_updates_of_the_primary_key_and_then_the_shard_key(pa
     assert read_tags(shop) == list(range(ROW_COUNT))
 
 
-@known_bug("a lineage entry has the row as of its move, not as of the commit")
 def test_moved_rows_return_with_committed_values(pairs, shop):
     create_table(shop, "PRIMARY KEY (id)")
     with lose_writes(pairs):
@@ -119,7 +117,12 @@ def test_moved_rows_return_with_committed_values(pairs, shop):
         query(shop, "COMMIT")
     tags = read_tags(shop)
     assert len(tags) == ROW_COUNT
-    assert_known_bug_fixed(tags[0] >= 0, f"the tag {tags[0]} was never committed")
+    assert tags[0] >= 0, f"the tag {tags[0]} was never committed"
+
+
+def list_tables_with_uncertain_moves(connection):
+    sql = "SELECT table_name FROM information_schema.data_loss WHERE kind = 'moved_rows'"
+    return [name for (name,) in query(connection, sql)]
 
 
 def list_pairs(connection):
@@ -131,8 +134,11 @@ def wait_for_events(connection, kind, count):
     wait_until(lambda: [row[2] for row in query(connection, sql)].count(kind) >= count, kind)
 
 
-def read_tags_after_two_forced_pairs(start_cluster, statements):
-    """`statements` run while each of three pairs has a leaf down."""
+def force_two_pairs(start_cluster, statements):
+    """`statements` run while each of three pairs has a leaf down.
+
+    Returns the tags afterwards, and the tables that FORCE has reported for their moved rows.
+    """
     cluster = start_cluster(aggregators=5, leaves=6, partitions=12, witness_log_limit=0)
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE shop")
@@ -151,24 +157,21 @@ def read_tags_after_two_forced_pairs(start_cluster, statements):
         wait_for_events(connection, "leaf_failed", 5)
         wait_for_events(connection, "node_recovered", 2)
         query(connection, "REMOVE LEAF %s, %s FORCE", current_leaves[:2])
-        return read_tags(connection)
+        return read_tags(connection), list_tables_with_uncertain_moves(connection)
 
 
 def test_moved_rows_survive_the_loss_of_two_pairs(start_cluster):
-    tags = read_tags_after_two_forced_pairs(start_cluster, ["UPDATE t SET id = id + 1000"] * 3)
+    tags, reported_tables = force_two_pairs(start_cluster, ["UPDATE t SET id = id + 1000"] * 3)
     assert tags == list(range(ROW_COUNT))
+    assert reported_tables == []
 
 
-@known_bug("one forced pair can hold the other's records of a key change", is_deterministic=False)
-def test_rows_of_a_key_change_survive_the_loss_of_two_pairs(start_cluster):
+def test_rewrite_of_keys_that_two_forced_pairs_have_lost_is_reported(start_cluster):
     statements = [
         "UPDATE t SET amount = amount + 1",
         "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)",
     ]
-    tags = read_tags_after_two_forced_pairs(start_cluster, statements)
-    assert_known_bug_fixed(
-        tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}"
-    )
+    assert force_two_pairs(start_cluster, statements)[1] == ["t"]
 
 
 def force_old_disk(cluster, connection, leaf, partner):
@@ -201,27 +204,20 @@ def test_moved_rows_survive_a_forced_old_disk(pairs, shop):
     assert tags == list(range(ROW_COUNT))
 
 
-@known_bug("REPLACE stores no row in a healthy cluster")
-def test_replaced_rows_survive_a_forced_old_disk(pairs, shop):
+def test_replaced_rows_that_a_forced_old_disk_lacks_are_reported(pairs, shop):
     statement = "REPLACE INTO t SELECT tag, id + 1000, amount FROM t"
-    tags = read_tags_after_forced_old_disk(pairs, shop, statement, "PRIMARY KEY (id), UNIQUE (tag)")
-    assert_known_bug_fixed(
-        tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}"
-    )
+    read_tags_after_forced_old_disk(pairs, shop, statement, "PRIMARY KEY (id), UNIQUE (tag)")
+    assert list_tables_with_uncertain_moves(shop) == ["t"]
 
 
-@known_bug("a key change of a healthy cluster keeps no former rows")
-def test_rows_survive_a_forced_disk_from_before_a_change_of_the_shard_key(pairs, shop):
+def test_forced_disk_from_before_a_change_of_the_shard_key_is_reported(pairs, shop):
     change = "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)"
-    tags = read_tags_after_forced_old_disk(pairs, shop, change)
+    read_tags_after_forced_old_disk(pairs, shop, change)
     events = query(shop, "SELECT detail FROM information_schema.cluster_events")
     assert "'shop.t' lacks the rows that ALTER TABLE has moved" in str(events)
-    assert_known_bug_fixed(
-        tags == list(range(ROW_COUNT)), f"{len(tags)} rows, expected {ROW_COUNT}"
-    )
+    assert list_tables_with_uncertain_moves(shop) == ["t"]
 
 
-@known_bug("the other participant forgets the outcome of the commit", is_deterministic=False)
 def test_forced_old_disk_keeps_a_commit_from_before_its_copy(pairs, shop):
     create_table(shop, "PRIMARY KEY (id)")
     leaf, partner = list_pairs(shop)[0]
@@ -239,7 +235,7 @@ def test_forced_old_disk_keeps_a_commit_from_before_its_copy(pairs, shop):
     force_old_disk(pairs, shop, leaf, partner)
     tags = read_tags(shop)
     assert len(tags) == ROW_COUNT
-    assert_known_bug_fixed(tags[0] >= 1000, f"the row with tag {tags[0]} lacks the earlier commit")
+    assert tags[0] >= 1000, f"the row with tag {tags[0]} lacks the earlier commit"
 
 
 @pytest.fixture

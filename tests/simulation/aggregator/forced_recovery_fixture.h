@@ -7,6 +7,7 @@
 #include <chrono>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "catalog/catalog.h"
 #include "execution/recovery/key_change_record.h"
@@ -63,6 +64,19 @@ class ForcedRecoveryTest : public ClusterFixture {
     change.mutable_node()->add_nodes(lost_leaf_->name());
     change.mutable_node()->set_accepts_data_loss(true);
     EXPECT_EQ(cluster_->SubmitChange(cluster_->GetAggregator(4), change), OkStatus());
+  }
+
+  // Returns the last statement's warnings, without those that describe the lost interval.
+  std::vector<std::string> ListRepairWarnings() {
+    Query("SHOW WARNINGS");
+    std::vector<std::string> warnings;
+    for (const TestClient::TextRow& row :
+         client_->rows().value_or(std::vector<TestClient::TextRow>())) {
+      const std::string message = row[2].value_or("");
+      EXPECT_EQ(row[1], "1105");
+      if (message.find(" UTC") == std::string::npos) warnings.push_back(message);
+    }
+    return warnings;
   }
 
   void ExpectConsistentEntries() {

@@ -1,7 +1,6 @@
 // What the tables hold after the commands with FORCE.
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <string>
@@ -88,6 +87,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsSurviveUpdatesOfTheirShardKey) {
   ForceStaleLeaf();
   EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT tag), SUM(id = tag + 3) FROM t"), "100,100,100");
 
+  Execute("DROP DATABASE twinleaf_recovery");
   AdvanceWallClocks(30h);
   EXPECT_EQ(CountStoredEntries(), 100);
 }
@@ -104,7 +104,7 @@ TEST_F(ForcedRecoveryTest, KeyChangeRecordsSurviveALongOutage) {
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(id = tag) FROM t"), "100,100");
 }
 
-TEST_F(ForcedRecoveryTest, MovedRowsSurviveAnOldDiskOnlyWithinTheRetention) {
+TEST_F(ForcedRecoveryTest, MovedRowsSurviveAnOldDiskWithinTheRetentionAndAreReportedAfterIt) {
   for (const Duration age : {23h, 31h}) {
     StartWithLeaves(4);
     Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
@@ -119,12 +119,10 @@ TEST_F(ForcedRecoveryTest, MovedRowsSurviveAnOldDiskOnlyWithinTheRetention) {
     cluster_->RunFor(15s);
     Execute(fmt::format("ATTACH LEAF '{}' FORCE", stale_leaf_->name()));
     const std::string counts = Query("SELECT COUNT(*), COUNT(DISTINCT tag) FROM t");
-    if (age < 24h) {
-      EXPECT_EQ(counts, "100,100");
-    } else {
-      // An expected failure: journal/bugs/open/force-loses-moved-rows.md.
-      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts, "100,100"), "counts");
-    }
+    EXPECT_EQ(counts == "100,100", age < 24h) << counts;
+    EXPECT_EQ(
+        Query("SELECT table_name FROM information_schema.data_loss WHERE kind = 'moved_rows'"),
+        age < 24h ? "" : "t");
   }
 }
 
@@ -259,7 +257,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsSurviveAReplaceWithAnotherShardKey) {
   StopFirstLeaf();
   Execute("REPLACE INTO t SELECT n, n + 1000 FROM numbers");
   ForceStaleLeaf();
-  EXPECT_EQ(Query("SHOW WARNINGS"), "");
+  EXPECT_THAT(ListRepairWarnings(), ::testing::IsEmpty());
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(tenant = id + 1000) FROM t"), "100,100");
   ExpectConsistentEntries();
 }
@@ -357,14 +355,15 @@ TEST_F(ForcedRecoveryTest, ViolatedConstraintsAreReported) {
   Execute("UPDATE t SET amount = 1");
   Execute("ALTER TABLE t ADD CONSTRAINT positive CHECK (amount > 0)");
   ForceStaleLeaf();
-  const std::string warnings = Query("SHOW WARNINGS");
-  EXPECT_EQ(warnings,
-            fmt::format(
-                "Warning,1105,{} rows violate foreign key 'owner' of table 'shop.child';"
-                "Warning,1105,{} rows violate check 'positive' of table 'shop.t'",
-                Query("SELECT COUNT(*) FROM child WHERE parent_id NOT IN (SELECT id FROM parent)"),
-                Query("SELECT COUNT(*) FROM t WHERE amount < 0")));
-  EXPECT_EQ(CountEvents("repair_warning"), 2);
+  const std::vector<std::string> warnings = ListRepairWarnings();
+  EXPECT_EQ(Query("SELECT @@warning_count"), std::to_string(CountEvents("repair_warning")));
+  EXPECT_THAT(
+      warnings,
+      ::testing::ElementsAre(
+          Query("SELECT COUNT(*) FROM child WHERE parent_id NOT IN (SELECT id FROM parent)") +
+              " rows violate foreign key 'owner' of table 'shop.child'",
+          Query("SELECT COUNT(*) FROM t WHERE amount < 0") +
+              " rows violate check 'positive' of table 'shop.t'"));
   EXPECT_EQ(CountEvents("constraints_validated"), 1);
 }
 
@@ -638,7 +637,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsGetNumbersAlthoughTheSequenceIsDroppedAgain)
       Execute(fmt::format("ALTER TABLE t {}", change));
     }
     ForceStaleLeaf();
-    EXPECT_EQ(Query("SHOW WARNINGS"), "");
+    EXPECT_THAT(ListRepairWarnings(), ::testing::IsEmpty());
     EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT code), SUM(id BETWEEN 1002 AND 1100) FROM t"),
               "100,100,99");
     ExpectConsistentEntries();

@@ -24,6 +24,7 @@ class InstrumentedDataClient final : public access::DataClient {
 
   uint32_t GetPartitionCount() const override { return client_->GetPartitionCount(); }
   std::unique_ptr<access::DataSession> CreateSession() override;
+  access::ForcedRecovery* GetForcedRecovery() override { return client_->GetForcedRecovery(); }
   Status RaiseTableBarrier(access::TableVersion minimum,
                            std::span<const KeyRange> obsolete_ranges) override {
     return client_->RaiseTableBarrier(minimum, obsolete_ranges);

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "rpc/messenger.h"
 #include "tests/support/simulated_storage/memory_row_store.h"
+#include "transaction/recovery/withdrawal_registry.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -168,6 +169,7 @@ struct ScriptedCluster::Node {
   std::unique_ptr<Log> log;
   std::unique_ptr<Engine> engine;
   std::unique_ptr<Coordinator> coordinator;
+  std::unique_ptr<recovery::WithdrawalRegistry> withdrawals;
   io::FiberGroup fibers;
 };
 
@@ -191,6 +193,11 @@ ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options)
   for (int aggregator = 0; aggregator < kAggregatorCount; ++aggregator) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(this, GetAggregatorId(aggregator)));
     node.coordinator = Coordinator::Create(node.environment, &node.transport, &node.control);
+    TL_CHECK(node.environment.disk->CreateDirectories("/data").ok());
+    node.withdrawals =
+        recovery::WithdrawalRegistry::Open(node.environment, &node.transport, "/data/withdrawals",
+                                           /*has_coordinators=*/true)
+            .value();
   }
   for (const auto& node : nodes_) {
     for (const auto& other : nodes_)

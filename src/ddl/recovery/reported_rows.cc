@@ -1,0 +1,144 @@
+#include "ddl/recovery/reported_rows.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <string>
+#include <utility>
+
+#include "ddl/definitions/table_editor.h"
+#include "ddl/names.h"
+#include "sql/formatter.h"
+#include "types/format.h"
+#include "types/key_encoding.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using access::ReportedBranch;
+using catalog::Table;
+
+constexpr uint32_t kTransactionIdPosition = 0;
+constexpr uint32_t kChangeIndexPosition = 10;
+constexpr uint32_t kShardKeyPosition = 11;
+
+// The table's primary index has the id after `id`.
+Table MakeRowTable(TableId id, std::string name) {
+  Table table{.id = id,
+              .database = std::string(kRecoveryDatabase),
+              .name = std::move(name),
+              .collation = std::string(GetCollationInfo(kDefaultCollation).name)};
+  const auto add_column = [&table](std::string column_name, const DataType& type) {
+    table.columns.push_back({table.next_column_id++, std::move(column_name), type});
+  };
+  const DataType word = DataType::Varchar(64).WithNullable(true);
+  const DataType text = DataType::Text(kLongTextLength).WithNullable(true);
+  const DataType number = DataType::BigInt(/*is_unsigned=*/true).WithNullable(false);
+  add_column("transaction_id", word.WithNullable(false));
+  add_column("outcome", word);
+  add_column("commit_time", DataType::Temporal(TypeId::kDateTime, 6).WithNullable(true));
+  add_column("partition_id", number);
+  add_column("other_partitions", text);
+  add_column("table_schema", word);
+  add_column("table_name", word);
+  add_column("operation", word);
+  add_column("row_key", text);
+  add_column("row_image", text);
+  add_column("change_index", number);
+  add_column("shard_key", number);
+  table.indexes.push_back(
+      {.id = id + 1,
+       .name = std::string(kPrimaryIndexName),
+       .columns = {{kTransactionIdPosition}, {kShardKeyPosition}, {kChangeIndexPosition}},
+       .is_unique = true});
+  table.shard_key = {kShardKeyPosition};
+  return table;
+}
+
+std::string_view GetOutcomeName(ReportedBranch::Outcome outcome) {
+  if (outcome == ReportedBranch::Outcome::kCut) return "cut";
+  return outcome == ReportedBranch::Outcome::kCommittedInDoubt ? "in_doubt_committed"
+                                                               : "in_doubt_rolled_back";
+}
+
+// Returns the columns of a stored row as the assignments of a SET clause.
+Value FormatRowImage(const execution::IndexCodec& codec, const ReportedBranch::Write& write) {
+  Row row;
+  if (!write.value || !codec.DecodeValue(*write.value, &row).ok()) return Value::Null();
+  std::vector<std::string> assignments;
+  for (size_t position = 0; position < row.size(); ++position) {
+    const catalog::Column& column = codec.table().columns[position];
+    if (column.is_hidden) continue;
+    assignments.push_back(sql::QuoteIdentifier(column.name) + " = " + FormatLiteral(row[position]));
+  }
+  return Value::String(fmt::to_string(fmt::join(assignments, ", ")));
+}
+
+// Returns a condition on the key's columns, or its bytes if a part is not an integer.
+Value FormatRowKey(const execution::IndexCodec& codec, std::string_view key) {
+  key.remove_prefix(codec.key_prefix().size());
+  std::string_view remaining = key;
+  std::vector<std::string> conditions;
+  for (const catalog::IndexColumn& part : codec.key_columns()) {
+    const catalog::Column& column = codec.table().columns[part.position];
+    const std::optional<Value> value =
+        column.type.IsInteger() ? ReadIntegerKeyPart(&remaining) : std::nullopt;
+    if (!value) return Value::String(fmt::format("x'{}'", FormatHex(key)));
+    conditions.push_back(sql::QuoteIdentifier(column.name) + " = " + FormatLiteral(*value));
+  }
+  return Value::String(fmt::to_string(fmt::join(conditions, " AND ")));
+}
+
+}  // namespace
+
+catalog::TablePointer FindReportedRowTable(const catalog::Catalog& catalog,
+                                           const DataLossReport& report) {
+  const catalog::TablePointer table = catalog.FindTable(report.row_table_id());
+  const bool is_unchanged =
+      table != nullptr && catalog::EncodeTable(*table) == catalog::EncodeTable(MakeRowTable(
+                                                              table->id, report.row_table_name()));
+  return is_unchanged ? table : nullptr;
+}
+
+void CreateReportedRowTable(const catalog::Catalog& catalog, catalog::CatalogEditor& editor,
+                            DataLossReport& report) {
+  if (catalog.FindDatabase(kRecoveryDatabase) == nullptr) {
+    editor.PutDatabase(
+        {std::string(kRecoveryDatabase), std::string(GetCollationInfo(kDefaultCollation).name)});
+  }
+  const TableId id = editor.AllocateId();
+  editor.AllocateId();
+  std::string name = fmt::format("force_{}", report.id());
+  if (catalog.FindTable(kRecoveryDatabase, name) != nullptr) name += fmt::format("_{}", id);
+  report.set_row_table_id(id);
+  report.set_row_table_name(name);
+  editor.PutTable(MakeRowTable(id, std::move(name)));
+}
+
+execution::StoredEntry ReportedRowEncoder::EncodeRow(const ReportedBranch& branch,
+                                                     size_t write_index, const Table* table) {
+  const std::optional<DateTime> time = DateTime::FromEpochMicroseconds(
+      branch.commit_time.time_since_epoch() / std::chrono::microseconds(1));
+  Row row = {Value::String(branch.transaction_id), Value::String(GetOutcomeName(branch.outcome)),
+             time ? Value::FromDateTime(*time) : Value::Null(), Value::Uint(branch.partition),
+             Value::String(fmt::to_string(fmt::join(branch.other_partitions, ",")))};
+  if (table != nullptr) {
+    const ReportedBranch::Write& write = branch.writes[write_index];
+    const execution::IndexCodec codec(*table, table->GetPrimaryIndex());
+    row.insert(row.end(), {Value::String(table->database), Value::String(table->name),
+                           Value::String(write.is_deletion ? "delete" : "write"),
+                           FormatRowKey(codec, write.key), FormatRowImage(codec, write)});
+  }
+  row.resize(kShardKeyPosition + 1);
+  row[kChangeIndexPosition] = Value::Uint(write_index);
+  for (uint64_t& shard_key = shard_keys_[branch.partition];; ++shard_key) {
+    row[kShardKeyPosition] = Value::Uint(shard_key);
+    if (codec_.GetPartition(row, partition_count_) == branch.partition % partition_count_) break;
+  }
+  execution::StoredEntry entry{branch.partition};
+  codec_.EncodeKey(row, &entry.key);
+  codec_.EncodeValue(row, &entry.value);
+  return entry;
+}
+
+}  // namespace twinleaf::ddl

@@ -1,0 +1,113 @@
+#include "transaction/recovery/leaf_requests.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/errors.h"
+#include "topology/partition_rules.h"
+
+namespace twinleaf::transaction::recovery {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(20);
+// Bounds the memory of their pages.
+constexpr size_t kMaxConcurrentScanCount = 16;
+
+Request MakeRequest(Request::Kind kind, std::span<const std::string> key_prefixes) {
+  Request request;
+  request.set_kind(kind);
+  request.mutable_key_prefixes()->Add(key_prefixes.begin(), key_prefixes.end());
+  return request;
+}
+
+StatusOr<Replies> SendToLeaves(RecoveryClient& client, Requests requests) {
+  const size_t shard_count = requests.size();
+  Replies replies =
+      client.SendRequests(rpc::Service::kRecovery, std::move(requests), kRequestTimeout);
+  if (replies.size() == shard_count) return replies;
+  return MakeError(errors::kRetryable, "{} of {} leaf threads have answered the recovery",
+                   replies.size(), shard_count);
+}
+
+Status ReadAllPages(RecoveryClient& client, Requests waiting_requests,
+                    absl::FunctionRef<Status(const Reply&)> visit) {
+  Request continuation = MakeRequest(Request::CONTINUE_LOG_SCAN, {});
+  continuation.set_scan_id(client.CreateRandomId());
+  for (auto& [endpoint, request] : waiting_requests) request.set_scan_id(continuation.scan_id());
+  for (Requests requests; !requests.empty() || !waiting_requests.empty();) {
+    while (requests.size() < kMaxConcurrentScanCount && !waiting_requests.empty()) {
+      requests.insert(waiting_requests.extract(waiting_requests.begin()));
+    }
+    TL_ASSIGN_OR_RETURN(const Replies pages, SendToLeaves(client, std::exchange(requests, {})));
+    for (const auto& [endpoint, page] : pages) {
+      TL_RETURN_IF_ERROR(visit(page));
+      if (page.has_more_pages()) requests[endpoint] = continuation;
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<Reply> AskPrimaries(RecoveryClient& client, Request::Kind kind, PartitionEntries entries,
+                             std::span<const std::string> key_prefixes) {
+  const topology::ClusterMapPointer map = client.control().GetMap();
+  const Request prototype = MakeRequest(kind, key_prefixes);
+  Requests requests;
+  for (auto& [id, entry] : entries) {
+    const auto primary = id < map->partition_count() ? map->FindPrimary(id) : std::nullopt;
+    if (!primary) return MakeError(errors::kRetryable, "partition {} has no primary", id);
+    entry.set_id(id);
+    entry.set_epoch(map->GetPartition(id).epoch());
+    *requests.try_emplace(*primary, prototype).first->second.add_partitions() = std::move(entry);
+  }
+  TL_ASSIGN_OR_RETURN(const Replies replies, SendToLeaves(client, std::move(requests)));
+  Reply merged;
+  for (const auto& [endpoint, reply] : replies) {
+    merged.set_clock(std::max(merged.clock(), reply.clock()));
+    merged.mutable_partitions()->MergeFrom(reply.partitions());
+  }
+  return merged;
+}
+
+StatusOr<std::map<PartitionId, Timestamp>> ScanLogs(RecoveryClient& client,
+                                                    std::span<const PartitionId> partition_ids,
+                                                    const LogFilter& filter,
+                                                    std::span<const std::string> key_prefixes,
+                                                    absl::FunctionRef<Status(const Reply&)> visit) {
+  Request prototype = MakeRequest(Request::START_LOG_SCAN, key_prefixes);
+  *prototype.mutable_filter() = filter;
+  std::map<PartitionId, Timestamp> gaps;
+  for (const PartitionId id : partition_ids) gaps[id] = kMaxTimestamp;
+  const auto add_page = [&](const Reply& page) {
+    for (const PartitionEntry& entry : page.partitions()) {
+      const auto gap = gaps.find(entry.id());
+      if (page.has_more_pages() || gap == gaps.end()) continue;
+      gap->second = std::min(gap->second, entry.gap_timestamp());
+      if (gap->second <= filter.start_timestamp()) gaps.erase(gap);
+    }
+    return visit(page);
+  };
+  const topology::ClusterMapPointer map = client.control().GetMap();
+  for (const bool reads_primaries : {true, false}) {
+    Requests requests;
+    for (const auto& [id, timestamp] : gaps) {
+      const topology::Partition& partition = map->GetPartition(id);
+      for (const topology::Copy& copy : partition.copies()) {
+        if ((copy.node_id() == partition.primary_node_id()) != reads_primaries) continue;
+        // Any other copy can lack records at the end of its log, and would not report that gap.
+        if (IsCopyAvailable(copy, MakeLeafLookup(map->state()))) {
+          const rpc::Endpoint endpoint{copy.node_id(), static_cast<ShardIndex>(copy.shard())};
+          requests.try_emplace(endpoint, prototype).first->second.add_partitions()->set_id(id);
+        } else if (reads_primaries) {
+          return MakeError(errors::kRetryable, "the primary of partition {} has failed", id);
+        }
+      }
+    }
+    TL_RETURN_IF_ERROR(ReadAllPages(client, std::move(requests), add_page));
+  }
+  return gaps;
+}
+
+}  // namespace twinleaf::transaction::recovery

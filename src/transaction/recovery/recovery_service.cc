@@ -1,0 +1,242 @@
+#include "transaction/recovery/recovery_service.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace twinleaf::transaction::recovery {
+namespace {
+
+bool IsUndecided(const BranchPointer& branch) {
+  return branch != nullptr && branch->is_prepared() && !branch->is_decided();
+}
+
+Transaction DescribeBranch(const Branch& branch) {
+  Transaction transaction;
+  *transaction.mutable_id() = EncodeId(branch.id);
+  transaction.set_state(branch.vote == Vote::kWithdrawn ? Transaction::ABORTED
+                                                        : Transaction::PREPARED);
+  transaction.set_timestamp(branch.prepare_timestamp);
+  transaction.mutable_participant_ids()->Add(branch.participants.partitions.begin(),
+                                             branch.participants.partitions.end());
+  transaction.set_is_frozen(branch.is_frozen);
+  return transaction;
+}
+
+Timestamp GetStoredTimestamp(const Partition& partition, MetadataKind kind) {
+  return FindMetadata<Timestamp>(partition.metadata(), MetadataKey(kind)).value_or(0);
+}
+
+PartitionState GetStoredState(const Partition& partition) {
+  PartitionState state;
+  const MetadataKey key(MetadataKind::kForcedRecovery);
+  if (const auto bytes = FindMetadata<std::string_view>(partition.metadata(), key)) {
+    state.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()));
+  }
+  return state;
+}
+
+}  // namespace
+
+RecoveryService::RecoveryService(ShardState* shard, BranchFinalizer* finalizer,
+                                 OutcomeResponder* responder)
+    : shard_(shard),
+      finalizer_(finalizer),
+      responder_(responder),
+      fibers_(shard->environment.loop) {
+  shard->transport->SetHandler(rpc::Service::kRecovery, [this](const rpc::Message& message) {
+    Request request;
+    if (!rpc::ParseProtobuf(message, request) || !io::CanStartFibers(1)) return;
+    fibers_.Start([this, sender = message.sender, request = std::move(request)] {
+      Reply reply;
+      if (!ExecuteRequest(request, reply)) {
+        reply.Clear();
+        reply.set_has_failed(true);
+      }
+      reply.set_request_id(request.id());
+      reply.set_clock(shard_->clock.CreateTimestamp());
+      shard_->transport->SendProtobuf(sender, rpc::Service::kRecovery, reply);
+    });
+  });
+}
+
+void RecoveryService::HandlePrimaryStarted(Partition& partition) {
+  const PartitionState state = GetStoredState(partition);
+  for (const Id& id : state.frozen_ids()) {
+    const BranchPointer branch = shard_->branches.FindBranch(DecodeId(id), partition.id());
+    if (IsUndecided(branch)) branch->is_frozen = true;
+  }
+  LostInterval& interval = intervals_[partition.id()] = state.interval();
+  const topology::ClusterMap& map = *shard_->control->GetMap();
+  const topology::Partition& placement = partition.id() < map.partition_count()
+                                             ? map.GetPartition(partition.id())
+                                             : topology::Partition::default_instance();
+  if (placement.unrepaired_epoch() != 0 && interval.loss_epoch() < placement.loss_epoch()) {
+    // An earlier interval that the master has not recorded becomes a part of this one.
+    if (interval.loss_epoch() == 0 || interval.end_timestamp() != 0) {
+      interval.Clear();
+      interval.set_partition_id(partition.id());
+      interval.set_begin_timestamp(GetStoredTimestamp(partition, MetadataKind::kClosed));
+    }
+    interval.set_loss_epoch(placement.loss_epoch());
+    for (const BranchPointer& branch : shard_->branches.ListPartition(partition)) {
+      branch->is_frozen = IsUndecided(branch);
+    }
+    LogState(partition, 0);
+  }
+  UpdateWithheldTimestamp(partition);
+}
+
+bool RecoveryService::ExecuteRequest(const Request& request, Reply& reply) {
+  if (request.kind() == Request::START_LOG_SCAN || request.kind() == Request::CONTINUE_LOG_SCAN) {
+    return ScanLog(request, reply);
+  }
+  std::vector<std::pair<std::shared_ptr<Partition>, Lsn>> last_records;
+  for (const PartitionEntry& input : request.partitions()) {
+    const std::shared_ptr<Partition> partition = shard_->FindPartition(input.id());
+    PartitionEntry& output = *reply.add_partitions();
+    output.set_id(input.id());
+    if (partition == nullptr || !partition->AcceptsEpoch(input.epoch()) ||
+        input.epoch() > partition->epoch() ||
+        !ExecuteOnPartition(request, input, *partition, output)) {
+      return false;
+    }
+    last_records.emplace_back(partition, partition->pipeline().last_lsn());
+  }
+  return std::ranges::all_of(last_records, [](const auto& record) {
+    return record.first->pipeline().WaitUntilCommittedUnderLease(record.second);
+  });
+}
+
+bool RecoveryService::ScanLog(const Request& request, Reply& reply) {
+  std::unique_ptr<OutcomeScan> scan = std::move(suspended_scan_);
+  if (request.kind() == Request::START_LOG_SCAN) {
+    scan = std::make_unique<OutcomeScan>(*shard_->log, request);
+  }
+  if (scan == nullptr || scan->id() != request.scan_id() || !scan->ReadPage(reply)) return false;
+  if (reply.has_more_pages()) suspended_scan_ = std::move(scan);
+  return true;
+}
+
+bool RecoveryService::ExecuteOnPartition(const Request& request, const PartitionEntry& input,
+                                         Partition& partition, PartitionEntry& output) {
+  switch (request.kind()) {
+    case Request::LIST_BRANCHES:
+      // The reply's clock must also cover the commits of earlier primaries.
+      shard_->WaitForClock(partition);
+      *output.mutable_interval() = intervals_[partition.id()];
+      for (const BranchPointer& branch : shard_->branches.ListPartition(partition)) {
+        if (IsUndecided(branch)) *output.add_transactions() = DescribeBranch(*branch);
+      }
+      return true;
+    case Request::STORE_INTERVALS:
+      return StoreInterval(input.interval(), partition);
+    case Request::FREEZE_BRANCHES:
+      return FreezeBranches(request, input, partition, output);
+    case Request::END_BRANCHES:
+      return std::ranges::all_of(input.transactions(), [&](const Transaction& decision) {
+        return EndBranch(decision, partition);
+      });
+    default:
+      return false;
+  }
+}
+
+bool RecoveryService::StoreInterval(const LostInterval& interval, Partition& partition) {
+  LostInterval& stored = intervals_[partition.id()];
+  const Timestamp end_timestamp = interval.end_timestamp();
+  if (end_timestamp > kMaxTimestamp) return false;
+  if (stored.is_resolved() || interval.loss_epoch() != stored.loss_epoch()) return true;
+  stored = interval;
+  // Later commits lie outside the interval, and earlier unknown ones have an unknown outcome.
+  shard_->clock.ObserveTimestamp(end_timestamp);
+  std::string metadata;
+  PutMetadata(MetadataKey(MetadataKind::kExpiry),
+              std::max(end_timestamp, GetStoredTimestamp(partition, MetadataKind::kExpiry)),
+              &metadata);
+  LogState(partition, end_timestamp, std::move(metadata));
+  UpdateWithheldTimestamp(partition);
+  return true;
+}
+
+bool RecoveryService::FreezeBranches(const Request& request, const PartitionEntry& input,
+                                     Partition& partition, PartitionEntry& output) {
+  // As a leadership barrier, the record makes later primaries refuse delayed prepares too.
+  Timestamp max_start_timestamp = 0;
+  for (const Transaction& transaction : input.transactions()) {
+    max_start_timestamp = std::max(max_start_timestamp, transaction.id().start_timestamp());
+  }
+  if (max_start_timestamp > kMaxTimestamp) return false;
+  bool is_complete = true;
+  for (const Transaction& transaction : input.transactions()) {
+    const TransactionId id = DecodeId(transaction.id());
+    Transaction& answer = *output.add_transactions();
+    if (const BranchPointer branch = shard_->branches.FindBranch(id, partition.id());
+        IsUndecided(branch)) {
+      branch->is_frozen = true;
+      answer = DescribeBranch(*branch);
+      AddWrites(branch->write_set->batch(), request, answer);
+      // An increment has no row image before its commit.
+      const int row_count = answer.writes_size();
+      AddWrites(branch->write_set->increments, request, answer);
+      for (int index = row_count; index < answer.writes_size(); ++index) {
+        answer.mutable_writes(index)->clear_value();
+      }
+      continue;
+    }
+    const ResolveReply outcome = QueryOutcome(partition, id);
+    is_complete &= outcome.state != TransactionState::kUnavailable;
+    *answer.mutable_id() = transaction.id();
+    if (outcome.state == TransactionState::kCommitted) answer.set_state(Transaction::COMMITTED);
+    answer.set_timestamp(outcome.timestamp);
+  }
+  LogState(partition, max_start_timestamp);
+  return is_complete;
+}
+
+bool RecoveryService::EndBranch(const Transaction& decision, const Partition& partition) {
+  const BranchPointer branch = shard_->branches.FindBranch(DecodeId(decision.id()), partition.id());
+  if (branch == nullptr) return true;
+  if (decision.timestamp() > kMaxTimestamp || !std::exchange(branch->is_frozen, false))
+    return false;
+  decision.state() == Transaction::COMMITTED
+      ? finalizer_->CommitPrepared(branch, decision.timestamp())
+      : finalizer_->AbortBranch(branch);
+  // A large branch logs its final record later, and a successor must find it frozen until then.
+  branch->is_frozen = true;
+  while (branch->is_decided() && !branch->has_ended() && partition.is_writable()) {
+    io::SleepFiber(kTickPeriod);
+  }
+  return branch->has_ended() && partition.is_writable();
+}
+
+ResolveReply RecoveryService::QueryOutcome(Partition& partition, TransactionId id) {
+  partition.withheld_timestamp = 0;
+  const ResolveReply reply = responder_->AnswerQuery(partition, {.transaction = id});
+  UpdateWithheldTimestamp(partition);
+  return reply;
+}
+
+void RecoveryService::UpdateWithheldTimestamp(Partition& partition) {
+  const LostInterval& interval = intervals_[partition.id()];
+  if (interval.loss_epoch() == 0 || interval.is_resolved()) {
+    partition.withheld_timestamp = 0;
+  } else {
+    partition.withheld_timestamp =
+        interval.end_timestamp() == 0 ? kMaxTimestamp : interval.end_timestamp();
+  }
+}
+
+void RecoveryService::LogState(Partition& partition, Timestamp timestamp, std::string metadata) {
+  PartitionState state;
+  *state.mutable_interval() = intervals_[partition.id()];
+  for (const BranchPointer& branch : shard_->branches.ListPartition(partition)) {
+    if (branch->is_frozen) *state.add_frozen_ids() = EncodeId(branch->id);
+  }
+  PutMetadata(MetadataKey(MetadataKind::kForcedRecovery),
+              std::string_view(state.SerializeAsString()), &metadata);
+  partition.AppendRecord({.timestamp = timestamp, .internal_mutations = metadata},
+                         Urgency::kImmediate);
+}
+
+}  // namespace twinleaf::transaction::recovery

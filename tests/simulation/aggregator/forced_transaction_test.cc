@@ -1,0 +1,439 @@
+// What FORCE does to transactions, and what it reports.
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "execution/table_codec.h"
+#include "io/fiber.h"
+#include "tests/simulation/aggregator/forced_recovery_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using DiskImage = simulated_io::SimulatedDisk::Image;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+class ForcedTransactionTest : public ForcedRecoveryTest {
+ protected:
+  void SetUp() override { StartWithTable(4); }
+
+  void StartWithTable(int leaf_count, uint64_t seed = 1) {
+    StartWithLeaves(leaf_count, seed);
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT, amount INT)");
+    Execute("INSERT INTO t SELECT n, n, 0 FROM numbers");
+    cluster_->RunFor(1s);
+  }
+
+  // Returns the lowest id from `min_id` on whose partition has the primary `leaf`.
+  int FindId(const SimulatedNode& leaf, int min_id = 1) {
+    const auto table =
+        catalog::Catalog::Decode(GetState().catalog()).value()->FindTable("shop", "t");
+    const execution::IndexCodec codec(*table, table->GetPrimaryIndex());
+    const uint32_t partition_count = cluster_->GetMap().partition_count();
+    int id = min_id;
+    while (&cluster_->GetPrimary(codec.GetPartition(Row{Value::Int(id)}, partition_count)) !=
+           &leaf) {
+      ++id;
+    }
+    return id;
+  }
+
+  std::vector<SimulatedNode*> GetPair(SimulatedNode& leaf) {
+    return {&leaf, cluster_->FindPartner(leaf)};
+  }
+
+  SimulatedNode& GetCoordinator() { return cluster_->GetAggregator(3); }
+
+  // Adds 1 to a row on each of `leaves`, and returns when they are about to sync their prepares.
+  std::unique_ptr<TestClient> StartCommit(const std::vector<SimulatedNode*>& leaves) {
+    auto client = Connect(3);
+    EXPECT_EQ(client->Query("BEGIN"), "OK");
+    for (const SimulatedNode* leaf : leaves) {
+      EXPECT_EQ(client->Query(fmt::format("UPDATE t SET amount = 1 WHERE id = {}", FindId(*leaf))),
+                "OK 1");
+    }
+    for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetExtraLatency(5ms);
+    client->SendQuery("COMMIT");
+    cluster_->RunFor(3ms);
+    for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetExtraLatency({});
+    return client;
+  }
+
+  void RestartNode(SimulatedNode& node) {
+    node.Kill();
+    cluster_->StartNode(node);
+  }
+
+  // Makes every leaf delete the outcomes so far, and write several checkpoints.
+  void WriteLaterTransactions() {
+    Execute("CREATE TABLE filler (id INT PRIMARY KEY, body TEXT)");
+    for (int round = 0; round < 8; ++round) {
+      Execute(fmt::format("REPLACE INTO filler SELECT n, REPEAT({}, 1000) FROM numbers", round));
+      cluster_->RunFor(1s);
+    }
+    Execute("DROP TABLE filler");
+  }
+
+  void RestartPairWithImage(const DiskImage& image) {
+    for (SimulatedNode* leaf : {stale_leaf_, lost_leaf_}) leaf->Kill();
+    stale_leaf_->disk().RestoreImage(image);
+    cluster_->StartNode(*stale_leaf_);
+    cluster_->RunFor(15s);
+  }
+
+  std::string GetForceStatement() {
+    return fmt::format("ATTACH LEAF '{}' FORCE", stale_leaf_->name());
+  }
+
+  void ForceImage(const DiskImage& image) {
+    RestartPairWithImage(image);
+    Execute(GetForceStatement());
+  }
+
+  // Returns the tables that have a finding of `kind`.
+  std::string ListFindings(std::string_view kind) {
+    return Query(fmt::format(
+        "SELECT table_name FROM information_schema.data_loss WHERE kind = '{}' ORDER BY 1", kind));
+  }
+};
+
+TEST_F(ForcedTransactionTest, CommitRecordInARetainedLogCommitsTheForcedBranch) {
+  Execute("UPDATE t SET amount = 1");
+  const DiskImage image = stale_leaf_->disk().CaptureImage();
+  WriteLaterTransactions();
+  for (SimulatedNode* leaf : GetPair(FindLeafOfOtherPair())) RestartNode(*leaf);
+  ExpectHealthy();
+  ForceImage(image);
+  EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "100");
+  EXPECT_EQ(Query("SELECT DISTINCT kind FROM information_schema.data_loss"), "lost_writes");
+}
+
+TEST_F(ForcedTransactionTest, GapInTheLogsIsReportedWithTheRowsOfTheBranch) {
+  for (SimulatedNode* leaf : GetPair(FindLeafOfOtherPair())) {
+    leaf->options().replication.log_retention_size = 0;
+    RestartNode(*leaf);
+  }
+  ExpectHealthy();
+  Execute("UPDATE t SET amount = 1");
+  const DiskImage image = stale_leaf_->disk().CaptureImage();
+  WriteLaterTransactions();
+  ForceImage(image);
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("of table 'shop.t' was in doubt"));
+  EXPECT_EQ(ListFindings("in_doubt_transactions"), "t");
+  EXPECT_EQ(ListFindings("log_gap"), "NULL");
+  EXPECT_NE(Query("SELECT SUM(amount) FROM t"), "100");
+  const std::vector<std::string> images = absl::StrSplit(
+      Query(
+          "SELECT row_image FROM twinleaf_recovery.force_1 WHERE outcome = 'in_doubt_rolled_back'"),
+      ';');
+  for (const std::string& row_image : images) Execute("REPLACE INTO t SET " + row_image);
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(amount) FROM t"), "100,100");
+}
+
+TEST_F(ForcedTransactionTest, DecisionWaitsForAParticipantThatIsDown) {
+  Execute("CREATE TABLE u (id INT PRIMARY KEY)");
+  Execute("UPDATE t SET amount = 1");
+  const DiskImage image = stale_leaf_->disk().CaptureImage();
+  WriteLaterTransactions();
+  const std::vector<SimulatedNode*> other_pair = GetPair(FindLeafOfOtherPair());
+  const int id = FindId(*stale_leaf_);
+  for (SimulatedNode* leaf : other_pair) leaf->Kill();
+  ForceImage(image);
+  Execute(fmt::format("INSERT INTO u VALUES ({})", id));
+  EXPECT_EQ(Query("SELECT DISTINCT is_complete FROM information_schema.data_loss"), "NO");
+  RestartNode(*stale_leaf_);
+  RestartNode(cluster_->GetMaster());
+  cluster_->RunFor(5s);
+  for (SimulatedNode* leaf : other_pair) cluster_->StartNode(*leaf);
+  cluster_->RunFor(20s);
+  EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "100");
+  EXPECT_EQ(Query("SELECT DISTINCT is_complete FROM information_schema.data_loss"), "YES");
+}
+
+TEST_F(ForcedTransactionTest, WithdrawnCommitStaysAborted) {
+  for (const bool loses_coordinator_disk : {false, true}) {
+    StartWithTable(4);
+    SimulatedNode& other_leaf = FindLeafOfOtherPair();
+    const auto client = StartCommit({lost_leaf_, &other_leaf});
+    cluster_->fabric().SetBlocked(other_leaf.name(), GetCoordinator().name(), true);
+    cluster_->RunFor(50ms);
+    const DiskImage image = stale_leaf_->disk().CaptureImage();
+    for (SimulatedNode* leaf : GetPair(other_leaf)) leaf->Kill();
+    ASSERT_THAT(client->ReadAnswer(), StartsWith("ERROR 1213"));
+    cluster_->fabric().Heal();
+    for (SimulatedNode* node : {&GetCoordinator(), stale_leaf_, lost_leaf_}) node->Kill();
+    if (loses_coordinator_disk) GetCoordinator().disk().RestoreImage({});
+    cluster_->StartNode(GetCoordinator());
+    for (SimulatedNode* leaf : GetPair(other_leaf)) cluster_->StartNode(*leaf);
+    ForceImage(image);
+    EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "0");
+    EXPECT_EQ(ListFindings("in_doubt_transactions"), "");
+  }
+}
+
+TEST_F(ForcedTransactionTest, WithdrawalNeedsNoMasterAndNoOtherAggregator) {
+  SimulatedNode& other_leaf = FindLeafOfOtherPair();
+  const auto client = StartCommit({lost_leaf_, &other_leaf});
+  for (SimulatedNode* leaf : GetPair(other_leaf)) leaf->Kill();
+  for (SimulatedNode* aggregator : cluster_->aggregators()) {
+    if (aggregator != &GetCoordinator()) aggregator->SetPaused(true);
+  }
+  const Duration start_time = cluster_->now();
+  EXPECT_THAT(client->ReadAnswer(), StartsWith("ERROR 1213"));
+  EXPECT_LT(cluster_->now() - start_time, 3s);
+}
+
+TEST_F(ForcedTransactionTest, PreparesAloneCommitAndAreInDoubtOnlyWithoutTheCoordinatorsDisk) {
+  for (const bool loses_coordinator_disk : {false, true}) {
+    StartWithTable(4);
+    ASSERT_EQ(StartCommit({lost_leaf_, stale_leaf_})->ReadAnswer(), "OK");
+    const DiskImage image = stale_leaf_->disk().CaptureImage();
+    WriteLaterTransactions();
+    GetCoordinator().Kill();
+    if (loses_coordinator_disk) GetCoordinator().disk().RestoreImage({});
+    cluster_->StartNode(GetCoordinator());
+    ForceImage(image);
+    EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "2");
+    EXPECT_EQ(ListFindings("in_doubt_transactions"), loses_coordinator_disk ? "t" : "");
+  }
+}
+
+// The forced pair has lost its prepare record, and the coordinator's commit has reached nobody.
+TEST_F(ForcedTransactionTest, DelayedCommitDuringTheRecoverySplitsNoSurvivors) {
+  std::set<std::string> sums;
+  for (Duration delay = 0ms; delay <= 3s; delay += 200ms) {
+    StartWithTable(6);
+    SimulatedNode& first = FindLeafOfOtherPair();
+    SimulatedNode& second = **std::ranges::find_if(cluster_->leaves(), [&](SimulatedNode* leaf) {
+      return !std::set{stale_leaf_, lost_leaf_, &first, cluster_->FindPartner(first)}.contains(
+          leaf);
+    });
+    const DiskImage image = stale_leaf_->disk().CaptureImage();
+    Execute("UPDATE t SET tag = 0");
+    cluster_->RunFor(1s);
+    const auto client = StartCommit({lost_leaf_, &first, &second});
+    for (const SimulatedNode* leaf : {lost_leaf_, &first, &second}) {
+      cluster_->fabric().SetBlocked(GetCoordinator().name(), leaf->name(), true);
+    }
+    ASSERT_EQ(client->ReadAnswer(), "OK");
+    RestartPairWithImage(image);
+    stale_leaf_->disk().SetExtraLatency(400ms);
+    client_->SendQuery(GetForceStatement());
+    cluster_->RunFor(delay);
+    cluster_->fabric().SetBlocked(GetCoordinator().name(), first.name(), false);
+    ASSERT_THAT(client_->ReadAnswer(), StartsWith("OK"));
+    sums.insert(Query("SELECT SUM(amount) FROM t"));
+  }
+  EXPECT_THAT(sums, ::testing::ElementsAre("0", "2"));
+}
+
+TEST_F(ForcedTransactionTest, EachTransactionIsWholeOrAbsentOrReportedAsCut) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    StartWithTable(6, seed);
+    Execute("CREATE TABLE entries (id INT PRIMARY KEY, transfer INT)");
+    std::map<int, std::string> answers;
+    bool is_stopped = false;
+    io::FiberGroup writers(cluster_->client_environment().loop);
+    for (int index = 0; index < 5; ++index) {
+      writers.Start([&, index] {
+        for (const auto client = Connect(index); !is_stopped; io::SleepFiber(20ms)) {
+          const auto transfer = static_cast<int>(answers.size());
+          std::string& answer = answers[transfer];
+          answer = client->Query(fmt::format(
+              "INSERT INTO entries VALUES (3 * {0}, {0}), (3 * {0} + 1, {0}), (3 * {0} + 2, {0})",
+              transfer));
+        }
+      });
+    }
+    cluster_->RunFor(500ms);
+    const DiskImage image = stale_leaf_->disk().CaptureImage();
+    const std::map<int, std::string> earlier_answers = answers;
+    if (seed % 2 == 0) stale_leaf_->Kill();
+    cluster_->RunFor(2s);
+    is_stopped = true;
+    if (seed % 2 == 0) {
+      LoseSecondLeaf();
+      Execute(fmt::format("REMOVE LEAF '{}' FORCE", lost_leaf_->name()));
+    } else {
+      ForceImage(image);
+    }
+    cluster_->RunFor(25s);
+
+    const std::string partial_transfers =
+        Query("SELECT transfer FROM entries GROUP BY transfer HAVING COUNT(*) < 3 ORDER BY 1");
+    EXPECT_NE(partial_transfers, "");
+    EXPECT_EQ(Query("SELECT DISTINCT CAST(SUBSTRING_INDEX(row_image, ' ', -1) AS SIGNED) "
+                    "FROM twinleaf_recovery.force_1 WHERE outcome = 'cut' ORDER BY 1"),
+              partial_transfers);
+    for (const auto& [transfer, answer] : answers) {
+      const auto count_rows = [&, id = transfer] {
+        return Query(fmt::format("SELECT COUNT(*) FROM entries WHERE transfer = {}", id));
+      };
+      if (earlier_answers.contains(transfer) && earlier_answers.at(transfer) == "OK 3") {
+        EXPECT_EQ(count_rows(), "3") << "seed " << seed << ", transfer " << transfer;
+      } else if (answer.starts_with("ERROR 1213")) {
+        EXPECT_EQ(count_rows(), "0") << "seed " << seed << ", transfer " << transfer;
+      }
+    }
+  }
+}
+
+TEST_F(ForcedTransactionTest, CutDeletionIsReportedWithItsKey) {
+  const int id = FindId(FindLeafOfOtherPair());
+  StopFirstLeaf();
+  Execute(fmt::format("DELETE FROM t WHERE id IN ({}, {})", id, FindId(*lost_leaf_)));
+  ForceStaleLeaf();
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("Table 'shop.t' keeps 1 row changes"));
+  EXPECT_EQ(Query("SELECT outcome, table_name, operation, row_key FROM twinleaf_recovery.force_1"),
+            fmt::format("cut,t,delete,`id` = {}", id));
+  Execute("ALTER TABLE twinleaf_recovery.force_1 ADD INDEX (commit_time)");
+  ExpectConsistentEntries();
+  Execute("DROP DATABASE twinleaf_recovery");
+}
+
+TEST_F(ForcedTransactionTest, RowExistsOnceIfThePairIsLostAtAnyTimeAfterTheVoteForItsMove) {
+  for (const bool leaves_forced_pair : {false, true}) {
+    for (const Duration delay : {0ms, 3ms, 4ms, 6ms, 100ms}) {
+      StartWithTable(4);
+      StopFirstLeaf();
+      SimulatedNode* source = &FindLeafOfOtherPair();
+      SimulatedNode* target = lost_leaf_;
+      if (leaves_forced_pair) std::swap(source, target);
+      const auto client = Connect(3);
+      client->Query("BEGIN");
+      ASSERT_EQ(client->Query(fmt::format("UPDATE t SET id = {} WHERE id = {}",
+                                          FindId(*target, 1000), FindId(*source))),
+                "OK 1");
+      client->SendQuery("COMMIT");
+      cluster_->RunFor(delay + 1ms);
+      RestartNode(GetCoordinator());
+      LoseSecondLeaf();
+      Execute(fmt::format("REMOVE LEAF '{}' FORCE", lost_leaf_->name()));
+      EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT tag) FROM t"), "100,100");
+    }
+  }
+}
+
+TEST_F(ForcedTransactionTest, MovedRowsReturnAsTheirTransactionHasCommittedThem) {
+  const std::vector<std::vector<std::string>> transactions = {
+      {"UPDATE m SET tag = -tag"},
+      {"DELETE FROM m WHERE b % 2 = 0"},
+      {"UPDATE m SET b = b + 1000", "UPDATE m SET b = b + 1000, tag = 7"},
+      {"UPDATE m SET a = a + 1000", "UPDATE m SET b = 0", "UPDATE m SET a = a - 1 ORDER BY a"},
+      {"SAVEPOINT s", "UPDATE m SET a = a + 1000", "ROLLBACK TO s", "UPDATE m SET tag = 7"},
+      {"DELETE FROM m WHERE a > 1050", "UPDATE m SET a = a + 50, b = b + 50"},
+  };
+  for (const bool uses_image : {false, true}) {
+    for (const std::vector<std::string>& statements : transactions) {
+      StartWithLeaves(4);
+      Execute("CREATE TABLE m (a INT, b INT, tag INT, PRIMARY KEY (a, b), SHARD KEY (a))");
+      Execute("INSERT INTO m SELECT n, n, n FROM numbers");
+      cluster_->RunFor(1s);
+      const DiskImage image = stale_leaf_->disk().CaptureImage();
+      if (!uses_image) StopFirstLeaf();
+      Execute("BEGIN");
+      Execute("UPDATE m SET a = a + 1000, tag = -tag");
+      for (const std::string& statement : statements) Execute(statement);
+      Execute("COMMIT");
+      Execute("CREATE REFERENCE TABLE committed_rows SELECT * FROM m");
+      uses_image ? ForceImage(image) : ForceStaleLeaf();
+      // A row that never left the forced pair can have its values from before the transaction.
+      EXPECT_EQ(Query("SELECT * FROM m WHERE NOT (a = b AND b = tag) AND "
+                      "(a, b, tag) NOT IN (SELECT * FROM committed_rows)"),
+                "")
+          << statements.back();
+      EXPECT_EQ(
+          Query("SELECT COUNT(*) BETWEEN (SELECT COUNT(*) FROM committed_rows) AND 100 FROM m"),
+          "1")
+          << statements.back();
+    }
+  }
+}
+
+TEST_F(ForcedTransactionTest, RowThatOneStatementMovesAndChangesReturnsWithItsLastValues) {
+  StopFirstLeaf();
+  Execute(
+      "INSERT INTO t SELECT * FROM (SELECT n, 0 AS x, 0 AS y FROM numbers UNION ALL "
+      "SELECT n + 1000, 0, 0 FROM numbers ORDER BY 1) AS s "
+      "ON DUPLICATE KEY UPDATE id = tag + 1000, amount = amount + 1");
+  ASSERT_EQ(Query("SELECT COUNT(*), SUM(amount = 2) FROM t"), "100,100");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(amount = 2) FROM t"), "100,100");
+}
+
+TEST_F(ForcedTransactionTest, ReportNamesEachTableAndTheIntervalDurably) {
+  Execute("CREATE TABLE u (id INT PRIMARY KEY)");
+  Execute("CREATE REFERENCE TABLE r (id INT PRIMARY KEY)");
+  Execute("CREATE USER clerk IDENTIFIED BY 'secret'");
+  Execute("GRANT SELECT ON shop.u TO clerk");
+  cluster_->RunFor(20s);
+  const std::string min_start_time = Query("SELECT UTC_TIMESTAMP(6) - INTERVAL 6 SECOND");
+  StopFirstLeaf();
+  const std::string write_time = Query("SELECT UTC_TIMESTAMP(6)");
+  Execute(fmt::format("INSERT INTO u VALUES ({})", FindId(*lost_leaf_)));
+  ForceStaleLeaf();
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("UTC to 'shop.t', 'shop.u'; see"));
+  EXPECT_EQ(CountEvents("repair_warning"), 1);
+
+  for (SimulatedNode& node : cluster_->nodes()) node.LosePower();
+  for (SimulatedNode& node : cluster_->nodes()) {
+    if (&node != lost_leaf_) cluster_->StartNode(node);
+  }
+  cluster_->RunFor(10s);
+  const std::string query = fmt::format(
+      "SELECT force_id, kind, table_name, is_complete FROM information_schema.data_loss "
+      "WHERE start_time BETWEEN '{0}' AND '{1}' AND end_time BETWEEN '{1}' AND UTC_TIMESTAMP(6)",
+      min_start_time, write_time);
+  EXPECT_EQ(Connect(0)->Query(query), "1,lost_writes,t,YES;1,lost_writes,u,YES");
+  TestClient clerk(&cluster_->simulator(), cluster_->client_environment(),
+                   GetCoordinator().GetMysqlAddress());
+  ASSERT_EQ(clerk.LogIn("clerk", "secret"), "OK");
+  EXPECT_EQ(clerk.Query(query), "1,lost_writes,u,YES");
+}
+
+TEST_F(ForcedTransactionTest, TablesWhoseMovesHaveNoRecordsAreReported) {
+  for (const std::string_view name : {"altered", "full_disk", "replaced"}) {
+    Execute(fmt::format("CREATE TABLE {} (id INT PRIMARY KEY, tag INT NOT NULL UNIQUE)", name));
+    Execute(fmt::format("INSERT INTO {} SELECT n, -n FROM numbers", name));
+  }
+  cluster_->RunFor(1s);
+  const DiskImage image = stale_leaf_->disk().CaptureImage();
+  Execute("UPDATE t SET id = id + 1000");
+  Execute("ALTER TABLE altered DROP PRIMARY KEY, ADD PRIMARY KEY (tag)");
+  Execute("REPLACE INTO replaced SELECT id + 1000, tag FROM replaced");
+  for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetNearlyFull(true);
+  for (int round = 0; round < 3; ++round) {
+    Execute("UPDATE t SET amount = amount + 1");
+    cluster_->RunFor(1s);
+  }
+  Execute("UPDATE full_disk SET id = id + 1000");
+  for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetNearlyFull(false);
+  ForceImage(image);
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("'shop.replaced' whose keys changed between"));
+  EXPECT_EQ(ListFindings("moved_rows"), "altered;full_disk;replaced");
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT tag) FROM t"), "100,100");
+}
+
+TEST_F(ForcedTransactionTest, ForceContinuesFromTheLongerOfTwoDisks) {
+  const DiskImage image = lost_leaf_->disk().CaptureImage();
+  Execute("UPDATE t SET amount = 1");
+  StopFirstLeaf();
+  Execute("UPDATE t SET tag = 0");
+  lost_leaf_->Kill();
+  lost_leaf_->disk().RestoreImage(image);
+  for (SimulatedNode* leaf : {lost_leaf_, stale_leaf_}) cluster_->StartNode(*leaf);
+  cluster_->RunFor(15s);
+  Execute(fmt::format("ATTACH LEAF '{}' FORCE", lost_leaf_->name()));
+  EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "100");
+  ExpectHealthy();
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
