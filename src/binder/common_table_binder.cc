@@ -71,11 +71,11 @@ StatusOr<BoundFrom> CommonTableBinder::BindReference(Definition definition,
           "several references to a correlated common table with RAND(), UUID() or another volatile "
           "function");
     }
-    if (merges_volatile_tables_ && CanMerge(*query, /*is_nullable=*/false)) {
+    if (merges_volatile_tables_) {
       has_invalid_merge_ |= is_repeated;
     } else {
       query->is_volatile = true;
-      if (!IsMaterialized(*query)) blocks_.push_back({{query}, !boundary.outer_slots.empty()});
+      blocks_.push_back({{query}, !boundary.outer_slots.empty()});
       allows_merging = false;
     }
   }
@@ -93,9 +93,12 @@ StatusOr<BoundFrom> CommonTableBinder::BindReference(Definition definition,
 void CommonTableBinder::AddBlock(const sql::Query& query, const LogicalQueryPointer& block,
                                  Slot first_slot) {
   if (definition_depth_ == 0 || !IsMaterialized(*block)) return;
+  const bool skips_locked_rows = query.locking.wait == sql::LockingClause::Wait::kSkipLocked;
+  // A volatile table is shared as a whole. Within its one run, a subquery can run for each row.
+  if (block->is_volatile && !skips_locked_rows) return;
   logical::CommonBlock& added = blocks_.emplace_back();
   added.copies = {block};
-  added.skips_locked_rows = query.locking.wait == sql::LockingClause::Wait::kSkipLocked;
+  added.skips_locked_rows = skips_locked_rows;
   VisitAllNodes(*block, [&](const expression::Expression& node) {
     added.is_correlated |= node.kind() == ExpressionKind::kColumn && node.index() < first_slot;
   });

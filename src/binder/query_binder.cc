@@ -115,8 +115,7 @@ Status QueryBinder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order,
     }
     key = RestoreExtremumMembers(key, query);
     if (key->HasAny(expression::kUsesColumns | expression::kVolatile)) {
-      query.order.push_back(
-          {expression::ConvertComputedTimestamp(std::move(key)), item.is_descending});
+      query.order.push_back({expression::ConvertComputedTimestamp(key), item.is_descending});
     }
   }
   if (statement_.assigns_variables) RemoveAssignmentsFromOrder(query);
