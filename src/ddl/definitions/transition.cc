@@ -454,7 +454,12 @@ class TransitionPlanner {
   }
 
   void AddParentVersions(Step& step) const {
+    // A key can start to match its parent. See Catalog::FindParent().
+    const auto has_parent = [this](const catalog::ForeignKey& key) {
+      return builder_.catalog().FindParent(old_, key) != nullptr;
+    };
     if (transition_.added_foreign_keys.empty() &&
+        std::ranges::all_of(old_.foreign_keys, has_parent) &&
         old_.foreign_keys.size() == new_.foreign_keys.size()) {
       return;
     }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/errors.h"
 #include "tests/support/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
@@ -128,6 +129,25 @@ TEST_P(RevalidationTest, NoConcurrentWriteLeavesAViolation) {
 
 INSTANTIATE_TEST_SUITE_P(Changes, RevalidationTest, testing::ValuesIn(ListScenarios()),
                          [](const auto& test) { return std::string(test.param.name); });
+
+TEST(MismatchedParentTest, GetsANewVersionWhenItsChildStartsToMatch) {
+  SteppedDatabase database(2);
+  for (const char* text : {"CREATE TABLE p (k INT PRIMARY KEY)", "INSERT INTO p VALUES (1)",
+                           "CREATE TABLE c (k INT REFERENCES p (k))"}) {
+    ASSERT_EQ(database.Run(text).status(), OkStatus());
+  }
+  catalog::Table child = *database.catalog()->FindTable("test", "c");
+  child.columns[0].type.id = TypeId::kSmallInt;
+  ++child.version;
+  catalog::CatalogEditor editor(*database.catalog());
+  editor.PutTable(child);
+  database.Apply(editor);
+  const catalog::CatalogPointer stale_catalog = database.catalog();
+  ASSERT_EQ(database.Run("ALTER TABLE c MODIFY k INT").status(), OkStatus());
+  ASSERT_EQ(database.Run("INSERT INTO c VALUES (1)").status(), OkStatus());
+  const Status status = database.RunWith(*stale_catalog, "DELETE FROM p").status();
+  EXPECT_TRUE(HasErrorCode(status, errors::kStaleSchema)) << status;
+}
 
 TEST(ComputedColumnTest, ReadsTheNewValuesOfItsInputs) {
   SteppedDatabase database(2);
