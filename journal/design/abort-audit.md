@@ -30,7 +30,7 @@ can end had never been listed.
 | Stack overflow | No form overflowed | [Deep stacks are freed](../bugs/fixed/limits/connection-memory.md) |
 | Key size of a cached page; empty lock range; collation id | Their callers test first | Unchanged |
 | 2^24 requests of one aggregator thread | Needs 30,000 fan-outs to over 550 leaf threads, and several GiB | Unchanged |
-| The kernel's memory limit | Yes: [functions](../bugs/fixed/limits/function-memory.md), [session state](../bugs/fixed/limits/session-state-memory.md), [connections](../bugs/fixed/limits/connection-memory.md), [programs](../bugs/fixed/limits/program-repeats-members.md), [the catalog](../bugs/open/catalog-memory.md) | The last is partly open |
+| The kernel's memory limit | Yes: [functions](../bugs/fixed/limits/function-memory.md), [session state](../bugs/fixed/limits/session-state-memory.md), [connections](../bugs/fixed/limits/connection-memory.md), [programs](../bugs/fixed/limits/program-repeats-members.md), [the catalog](../bugs/fixed/limits/catalog-memory.md) | A catalog that is too large is reported |
 
 The other assertions state invariants of locks, branches, logs and page trees, and were not traced one by one; the
 simulator tests them. Of about 700,000 random frames after a valid hello, one ended a node: a well-formed resolution

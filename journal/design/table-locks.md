@@ -1,68 +1,63 @@
-# A table lock that failures release
+# Table locks
 
 ## Problem
-Two schema jobs need a moment at which no transaction has locks in a table.
-
-- A large load compares its keys with the stored ones and then adds its rows. It made the table read-only
-  and then closed, both in the catalog. Only the master can change the catalog, and only after every
-  partition has fenced the last version. So losing the master or any pair left the table blocked.
-- A new primary key gives each row another lock. Writers of the two definitions took a row's two locks in
-  opposite orders, and one got error 1213. Worse, two `FOR UPDATE` reads took one each, and both succeeded.
+[`LOCK TABLES` locked nothing](../bugs/fixed/clients/lock-tables-locked-nothing.md), and `FLUSH TABLES WITH READ LOCK` and
+`LOCK INSTANCE FOR BACKUP` were refused. A real lock had to hold across aggregators and failovers, need neither the master nor any
+one pair, cost nothing when unused, let open writers finish, and end within 2 s when its aggregator becomes unresponsive.
 
 ## Options
-Only the last was built.
+None but the last was built.
 
 | Option | Verdict |
 |---|---|
-| Roll the load back, or open the table early, when a fence stalls | Covers a lost pair, but not a lost master |
-| Aggregators derive the next table version by themselves | A second writer of the catalog |
-| A prepared ingestion as a new kind of write in the engine | Changes snapshots, overlays and recovery |
-| Run a deadlocked statement again | Does not help transactions of several statements, or `FOR UPDATE` |
-| A table lock made of row locks | Chosen |
+| An entry in the cluster map | Needs the master, both to lock and to free the lock of a dead holder |
+| A row lock in every partition, as schema jobs take | Needs every pair, ends at each failover, and does not block plain reads |
+| Leases at the leaves alone | A leaf cannot tell which tables a program only reads, which transactions are open elsewhere, or that a `DROP TABLE` is under way. It would block `INSERT ... SELECT` from a table that is locked for reading, and could not let a transaction finish that has not reached it yet |
+| Leases at the aggregators alone | They know all that. But without a master, a dead aggregator looks like a partitioned one that still writes, so one dead aggregator would prevent every lock |
+| The same, with the fencing tokens of [`GET_LOCK`](lost-locks.md) | A token ends only when a master declares the aggregator down |
+| Leases at both: aggregators enforce the lock, and leaves fence the aggregators that do not answer | Chosen. No message of the transaction protocol changes. The leaves' test is coarse, but applies only during a failure |
 
-## Design
-The job publishes a table version that names one key. A transaction shares that key's lock, in any one
-partition, before it first locks rows of the table. The job takes it exclusively in all partitions.
-Whatever frees row locks frees this lock, and a transaction that loses its share cannot commit.
+[The manual](../../docs/internals/table-locks.md) describes the protocol.
 
-Sharing it in every partition that a transaction touches would save a round trip. But a transaction that
-is already inside would then wait for the job in its next partition, while the job waits for it.
+## Decisions within it
+**A gap at a leaf does not end the lock.** The simple rule is that a lock is lost whenever an aggregator and a leaf are both
+unreachable for longer than the lease. An aggregator that is down stays in the map, so every leaf restart would then end every lock.
+Instead a leaf records when each SQL thread last wrote through it, and the holder examines that after each gap.
 
-New transactions queue behind the job's request, as behind MySQL's metadata lock. So the job first waits,
-without the lock, for the open transactions, and then requests it for 100 ms. That timeout doubles only if
-later transactions outlast it too. An idle transaction delays other writers once, by 100 ms at most.
+**A lost lock fails statements, and leaves the connection open.** `GET_LOCK` closes the connection. A client that reconnects by
+itself would then get OK for its `UNLOCK TABLES`, on a new session.
 
-A load commits by storing its outcome under that key in all partitions: an ordinary two-phase commit. The
-ingested rows have no timestamp, so until the job ends each program first reads two keys in its own view:
-the outcome, and a marker that the ingestion deletes. If exactly one is there, the view is from before or
-after the load, and the usual snapshot rules make all partitions agree on which. Otherwise the statement
-runs again. No partition depends on another after the commit, and without a master every aggregator asks
-the partitions to ingest.
+**A waiting lock starts over after 1 s, 2 s, 4 s and so on.** A transaction that the lock blocks can own a row that a draining
+transaction needs. Admitting every open transaction avoids that deadlock, but lets a stream of transactions that begin on another
+table starve the lock. Each new attempt admits the blocked ones once.
 
-A duplicate key is stored as an outcome too. Otherwise a deposed master could commit a load whose runs its
-successor is deleting.
+**A lock that waits for another lock blocks nothing.** In MySQL, a waiting `LOCK TABLES ... WRITE` blocks new readers, including
+the worker connections of the dump that it waits for. The price is that overlapping read locks can starve a write lock.
 
-`IGNORE` and `REPLACE` used to swap staged indexes in behind `CHECK (false)`, which a lost master left in
-place. They now copy the staged entries into runs and commit like any load, at the cost of one more pass.
-For a million rows on one pair, three runs on a saturated machine took 7.8 to 9.6 s of CPU, against 6.3 to
-7.5 s in 0.2.0; that difference includes all other changes since.
+**`FLUSH TABLES WITH READ LOCK` waits for open writers.** MySQL waits only for running statements, and then blocks commits. Here a
+blocked commit would keep its row locks and its memory on the leaves, would delay planned moves, and would be lost at a failover.
 
-A new primary key is published and fenced while the job holds the lock.
+**mysqldump keeps its snapshot.** It reads only through the connection that locks, so a snapshot gives it the same dump. It is
+recognized by its `program_name` together with `READ LOCAL`. `READ LOCAL` alone would be wrong, because InnoDB treats it as `READ`.
 
-## A second deadlock
-With the lock in place, the fault checker's `primary-key` scenario still counted 9 deadlocks in 6 runs,
-after its transfers had been changed to lock their rows in order. It accepts deadlocks of transfers, so it had
-passed. In the simulator all of them fell into the job's first version, not into the switch: a row that has
-not been rewritten has NULL as its new key, so the writers of all such rows locked one shadow entry to delete
-it. No such entry can exist, and the deletion is now skipped. Six runs with the original transfers then
-had no deadlock.
+## What cannot be had
+An aggregator that is partitioned together with a whole pair keeps serving that pair, as it must without a master. To the holder
+that looks like a dead aggregator and a dead pair, neither of which may prevent a lock. The holder cannot read that pair meanwhile,
+and loses its lock when the pair returns after such a write.
 
-## What remains
-The switch of a primary key logs nothing under the lock. If the master fails while it commits the new
-definition, and the next master recovers that version, transactions from between the two can overlap with
-those of the new definition. Their writes still conflict, so rows stay right. A durable marker would close
-that gap, but would block the table's writers until there is a master: the fault that this change removes.
+## Mistakes
+- The first draft extended a holder's right to write from the arrival of a renewal. A delayed renewal would then admit the delayed
+  write behind it. The deadline now counts from a reply of the leaf that the renewal names.
+- Table id 0 stands for the versions of views in programs, and resource 0 for all tables. The fence has to skip it.
+- The leaf at first forgot a writer whose link had closed. No test noticed, so the scenario now kills the writer before the network heals.
 
-## Tests
-`InterruptedLoadTest` moves the loss of the master or of a pair through a load's last steps, 3 ms of
-simulated time at a time. `PrimaryKeyChangeTest` has six clients lock and update one row through 20 changes.
+## Evidence
+| Check | Result |
+|---|---|
+| `tests/differential/test_table_locks.py` | In 20 scenarios, each statement of the holder and of other sessions has the error number of MySQL 8.4 |
+| `LockTablesFaultTest` | Each of the leaf's four safeguards has a scripted interleaving, which shows the violation when that safeguard is off |
+| `RandomLockFaultTest` | No changed read and no lost update under a lock, with 19 kinds of faults. Without fences the checker finds one |
+| The fault checker's `table-lock*` scenarios | Real processes |
+
+Without a lock, a statement adds its tables to a small sorted list, a leaf tests one empty map per call and reads the clock once
+per commit, and a schema change makes one more round trip. None of that was timed.

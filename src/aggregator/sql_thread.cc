@@ -25,7 +25,7 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
       load_stages_(resources.environment, resources.transport, resources.control_client),
       schema_service_({resources.environment, resources.data_client, resources.control_client,
                        &server->sequences, server->options.backup_directory, resources.transport,
-                       &load_stages_},
+                       &load_stages_, [this] { return GetMetadata()->catalog; }},
                       /*runs_jobs=*/index == 0) {
   DecodeMetadata();
 }

@@ -16,16 +16,16 @@ std::atomic<size_t> stream_size = 0;
 std::atomic<uint64_t> released_size = 0;
 Task release_handler;
 
-size_t GetLimit(MemoryPriority priority) {
-  const size_t size = budget;
-  return priority == MemoryPriority::kShort ? size + size / kReserveDivisor : size;
-}
-
 }  // namespace
 
 void SetMemoryBudget(size_t size) { budget = size; }
 
 size_t GetMemoryBudget() { return budget; }
+
+size_t GetMemoryLimit(MemoryPriority priority) {
+  const size_t size = budget;
+  return priority == MemoryPriority::kShort ? size + size / kReserveDivisor : size;
+}
 
 size_t GetReservedMemory() { return reserved_size; }
 
@@ -33,7 +33,9 @@ uint64_t GetReleasedMemory() { return released_size; }
 
 void SetMemoryReleaseHandler(Task handler) { release_handler = std::move(handler); }
 
-bool IsMemoryBudgetExceeded(MemoryPriority priority) { return reserved_size > GetLimit(priority); }
+bool IsMemoryBudgetExceeded(MemoryPriority priority) {
+  return reserved_size > GetMemoryLimit(priority);
+}
 
 Status MakeMemoryError(std::string_view subject, size_t size) {
   return MakeError(errors::kOutOfMemory,
@@ -50,7 +52,7 @@ bool MemoryReservation::TryResize(size_t size, MemoryPriority priority) {
   const size_t increase = size - size_;
   size_t reserved = reserved_size;
   do {
-    if (reserved + increase > GetLimit(priority)) return false;
+    if (reserved + increase > GetMemoryLimit(priority)) return false;
   } while (!reserved_size.compare_exchange_weak(reserved, reserved + increase));
   size_ = size;
   return true;

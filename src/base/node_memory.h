@@ -33,6 +33,8 @@ enum class MemoryPriority : uint8_t {
   kShort,  // May use the reserve. For the needs of ordinary statements.
 };
 
+// Returns the sum of all reservations up to which one of `priority` can grow.
+size_t GetMemoryLimit(MemoryPriority priority);
 // Returns whether the reservations are above the limit for `priority`.
 bool IsMemoryBudgetExceeded(MemoryPriority priority);
 // Returns errors::kOutOfMemory, which says that `subject` needs `size` bytes and names the limit.

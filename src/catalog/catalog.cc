@@ -83,6 +83,8 @@ StatusOr<CatalogPointer> Catalog::Decode(const topology::CatalogState& state,
       if (database == catalog->databases_.end()) {
         return MakeMissingDatabaseError(view.database, view.name);
       }
+      const View* known = previous ? previous->FindView(view.database, view.name) : nullptr;
+      if (known != nullptr && known->query.text() == view.query.text()) view.query = known->query;
       View& entry = database->second.views[view.name];
       entry = std::move(view);
     } else if (key == kNextIdKey) {
@@ -202,7 +204,7 @@ void CatalogEditor::PutView(const View& view) {
   output.set_database(view.database);
   output.set_name(view.name);
   output.mutable_column_names()->Assign(view.column_names.begin(), view.column_names.end());
-  output.set_query(view.query);
+  output.set_query(view.query.text());
   output.set_default_database(view.default_database);
   if (view.collation) output.set_collation(std::string(GetCollationInfo(*view.collation).name));
   output.set_has_unqualified_names(view.has_unqualified_names);

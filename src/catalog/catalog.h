@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/shared_text.h"
 #include "base/status.h"
 #include "catalog/table.h"
 #include "topology/cluster_map.pb.h"
@@ -26,7 +27,7 @@ struct View {
   // Empty if the columns take their names from the query.
   std::vector<std::string> column_names;
   // A SELECT statement, and the database against which its unqualified names resolve.
-  std::string query;
+  SharedText query;
   std::string default_database;
   // The account that created the view. Empty in a view of format version 1 or 2.
   std::string creator_name;
@@ -59,7 +60,8 @@ struct ForeignKeyReference {
 class Catalog {
  public:
   // Decodes `state`, and ignores entries of other kinds. Tables whose version is the same in
-  // `previous`, which may be null, are shared with it instead of being decoded again.
+  // `previous`, which may be null, are shared with it instead of being decoded again. So are
+  // the unchanged queries of views.
   static StatusOr<std::shared_ptr<const Catalog>> Decode(const topology::CatalogState& state,
                                                          const Catalog* previous = nullptr);
 

@@ -1,5 +1,7 @@
 #include "catalog/catalog_memory.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -7,7 +9,7 @@
 namespace twinleaf::catalog {
 namespace {
 
-// Measured; see journal/bugs/open/catalog-memory.md.
+// Measured; see journal/bugs/fixed/limits/catalog-memory.md.
 constexpr size_t kLeafCopyCount = 6;
 constexpr size_t kAggregatorCopyCount = 12;
 constexpr size_t kDecodedElementSize = 768;
@@ -29,6 +31,13 @@ size_t EstimateAggregatorMemory(const topology::CatalogState& state, const Catal
 void ReserveCatalogMemory(size_t size, MemoryReservation& reservation) {
   // The memory limit leaves room for an eighth of the budget.
   const size_t eighth = GetMemoryBudget() / 8;
+  // Statements stop the growth at three quarters of the budget, and each adds little.
+  if (size > 7 * eighth && size > kMinCatalogMemoryLimit && reservation.size() < 5 * eighth) {
+    spdlog::warn(
+        "the catalog takes up to {} bytes, and --memory-limit allows {} for it; this node can "
+        "exceed its limit until tables or views are dropped or the limit is raised",
+        size, 6 * eighth);
+  }
   reservation.ForceResize(std::clamp(size, eighth, 6 * eighth) - eighth);
 }
 

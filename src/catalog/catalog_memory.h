@@ -20,6 +20,7 @@ size_t EstimateLeafMemory(const topology::CatalogState& state);
 size_t EstimateAggregatorMemory(const topology::CatalogState& state, const Catalog& catalog);
 
 // Counts the estimate `size` against this node's budget, but always leaves a part to statements.
+// Logs a warning when a start or a RESTORE brings a catalog that is too large for the budget.
 void ReserveCatalogMemory(size_t size, MemoryReservation& reservation);
 
 // Fails with errors::kOutOfMemory if the estimate `size` must not grow on a node with `budget`.

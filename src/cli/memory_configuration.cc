@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <string>
 
+#include "base/memory_overhead.h"
 #include "base/node_memory.h"
+#include "io/linux/process_limits.h"
 
 // Null in sanitizer builds, which do not link jemalloc.
 // NOLINTNEXTLINE(readability-identifier-naming)
@@ -21,6 +23,9 @@ constexpr size_t kMinBudgetPerShard = size_t{32} << 20;
 constexpr size_t kFixedAggregatorMemory = size_t{96} << 20;
 // Between two purges, a node was measured to keep up to 45 MiB of freed pages.
 constexpr size_t kMinMemoryLimitForPageReuse = size_t{256} << 20;
+// Below it, the program alone would take half of the budget.
+constexpr size_t kMinMonitoredMemoryLimit = size_t{128} << 20;
+constexpr Duration kOverheadSamplePeriod = std::chrono::milliseconds(100);
 
 // jemalloc keeps freed pages for ten seconds, in the arena of each thread. 4096 means all arenas.
 void PurgeAllocator() { mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0); }
@@ -61,6 +66,14 @@ void FitTimeSlicesToAllocator(size_t memory_limit, transaction::EngineOptions& o
 void ConfigureMemoryBudget(size_t budget, io::WorkerPool* workers) {
   SetMemoryBudget(budget);
   if (mallctl != nullptr) SetMemoryReleaseHandler([workers] { workers->Submit(PurgeAllocator); });
+}
+
+void MonitorMemoryOverhead(size_t memory_limit, io::Timer& timer) {
+  // A sanitizer's own memory would take the budget.
+  if (mallctl == nullptr || memory_limit < kMinMonitoredMemoryLimit) return;
+  timer.StartPeriodic(kOverheadSamplePeriod, [overhead = MemoryOverhead(memory_limit)]() mutable {
+    overhead.AddSample(io::ReadResidentSize());
+  });
 }
 
 }  // namespace twinleaf::cli

@@ -22,6 +22,10 @@ void FitTimeSlicesToAllocator(size_t memory_limit, transaction::EngineOptions& o
 // Sets the budget, and lets `workers` return what statements have released to the system.
 void ConfigureMemoryBudget(size_t budget, io::WorkerPool* workers);
 
+// Makes `timer` take from an aggregator's budget what its other memory needs beyond its share of
+// `memory_limit`. Call it after ConfigureMemoryBudget().
+void MonitorMemoryOverhead(size_t memory_limit, io::Timer& timer);
+
 }  // namespace twinleaf::cli
 
 #endif  // TWINLEAF_CLI_MEMORY_CONFIGURATION_H_

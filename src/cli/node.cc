@@ -172,7 +172,11 @@ class Process {
                           environment.compute_workers);
     topology::ControlClient* control = agent_->CreateClient(environment);
     ServeStatusRequests(agent_->GetMessenger().GetTransport(kControlShard), control);
-    if (is_leaf()) CountLeafCatalogMemory(control);
+    if (is_leaf()) {
+      CountLeafCatalogMemory(control);
+    } else {
+      MonitorMemoryOverhead(options_.memory_limit, memory_timer_.emplace(environment.loop));
+    }
     platform_.emplace(options_.memory_limit, agent_->GetShardCount());
     node_.emplace(&runtime_, agent_.get(), &*platform_, options_.control.data_directory,
                   MakeWitnessOptions(options_));
@@ -303,6 +307,7 @@ class Process {
   NodeOptions options_;
   io::LinuxRuntime runtime_;
   io::FileDescriptor directory_lock_;
+  std::optional<io::Timer> memory_timer_;
   std::unique_ptr<io::TlsContext> node_tls_;
   std::unique_ptr<io::TlsContext> client_tls_;
   std::unique_ptr<membership::ControlAgent> agent_;

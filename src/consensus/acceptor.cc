@@ -11,10 +11,10 @@ Acceptor::Acceptor(const io::Environment& environment, rpc::Transport* transport
                    AcceptorState state)
     : environment_(environment),
       transport_(transport),
-      state_(std::move(state)),
-      writer_(environment, std::move(path), [this] { return state_.SerializeAsString(); }),
-      durable_term_(state_.accepted().term()),
-      durable_index_(state_.accepted().index()) {}
+      state_(std::make_shared<AcceptorState>(std::move(state))),
+      writer_(environment, std::move(path), [this] { return state_; }),
+      durable_term_(state_->accepted().term()),
+      durable_index_(state_->accepted().index()) {}
 
 void Acceptor::HandleVoteRequest(NodeId candidate_id, const VoteRequest& request) {
   RegisterMessage message;
@@ -22,15 +22,17 @@ void Acceptor::HandleVoteRequest(NodeId candidate_id, const VoteRequest& request
   reply.set_election_id(request.election_id());
   reply.set_phase(request.phase());
   reply.set_is_verified(is_verified_);
-  reply.set_promised_term(state_.promised_term());
+  reply.set_promised_term(state_->promised_term());
   *reply.mutable_accepted() = CopyWithoutPayload(accepted());
 
   if (request.phase() == VoteRequest::PRE_VOTE) {
     reply.set_is_granted(request.is_handover() || !IsFollowingOtherLeader(candidate_id));
   } else if (request.phase() == VoteRequest::CONFIRM) {
-    reply.set_is_granted(request.term() == state_.promised_term());
-  } else if (request.term() >= state_.promised_term()) {
-    state_.set_promised_term(request.term());
+    reply.set_is_granted(request.term() == state_->promised_term());
+  } else if (request.term() >= state_->promised_term()) {
+    auto next = std::make_shared<AcceptorState>(*state_);
+    next->set_promised_term(request.term());
+    state_ = std::move(next);
     RecordLeaderContact(candidate_id);
     reply.set_is_granted(true);
     const std::string_view payload = accepted().payload();
@@ -50,7 +52,7 @@ void Acceptor::HandleReplicateRequest(NodeId leader_id, ReplicateRequest request
   // The accepted index proves that the one before it is committed. A leader below that one has
   // been deposed, or runs on an old disk, or belongs to the voters from before a forced election.
   const bool is_behind = term != accepted().term() && request.index() + 1 < accepted().index();
-  if (term < state_.promised_term() || is_behind) {
+  if (term < state_->promised_term() || is_behind) {
     SendReplicateReply(leader_id, term, round, true);
     return;
   }
@@ -60,9 +62,11 @@ void Acceptor::HandleReplicateRequest(NodeId leader_id, ReplicateRequest request
     payload = DecodePayload(request.payload(), accepted().payload());
   }
   if (payload) {
-    state_.set_promised_term(term);
-    *state_.mutable_accepted() = std::move(*request.mutable_value());
-    state_.mutable_accepted()->set_payload(*std::move(payload));
+    auto next = std::make_shared<AcceptorState>();
+    next->set_promised_term(term);
+    *next->mutable_accepted() = std::move(*request.mutable_value());
+    next->mutable_accepted()->set_payload(*std::move(payload));
+    state_ = std::move(next);
     writer_.Write([this, leader_id, term, round, index = accepted().index()] {
       durable_term_ = term;
       durable_index_ = index;
@@ -94,7 +98,7 @@ void Acceptor::SendReplicateReply(NodeId leader_id, uint64_t term, uint64_t roun
   ReplicateReply& reply = *message.mutable_replicate_reply();
   reply.set_term(term);
   reply.set_round(round);
-  reply.set_is_rejected(is_rejected || term < state_.promised_term());
+  reply.set_is_rejected(is_rejected || term < state_->promised_term());
   reply.set_is_verified(is_verified_);
   if (accepted().term() == term) reply.set_accepted_index(accepted().index());
   if (durable_term_ == term) reply.set_durable_index(durable_index_);

@@ -2,6 +2,7 @@
 #define TWINLEAF_CONSENSUS_ACCEPTOR_H_
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "base/identifiers.h"
@@ -25,7 +26,7 @@ class Acceptor {
   // A leader whose link has failed is no reason to refuse a pre-vote.
   void HandleLinkFailure(NodeId node_id);
 
-  const Value& accepted() const { return state_.accepted(); }
+  const Value& accepted() const { return state_->accepted(); }
   bool is_verified() const { return is_verified_; }
 
  private:
@@ -35,7 +36,8 @@ class Acceptor {
 
   io::Environment environment_;
   rpc::Transport* transport_;
-  AcceptorState state_;
+  // A change replaces it, so that the writer needs no copy of the payload.
+  std::shared_ptr<const AcceptorState> state_;
   StateFileWriter writer_;
   // The newest accepted value that this boot has written.
   uint64_t durable_term_ = 0;

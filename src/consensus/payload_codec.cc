@@ -23,11 +23,13 @@ EncodedPayload EncodePayload(std::string_view payload, std::string_view base) {
   ZSTD_CCtx_refPrefix(context.get(), base.data(), base.size());
   EncodedPayload encoded;
   encoded.set_base_hash(HashPayload(base));
-  std::string frame(ZSTD_compressBound(payload.size()), '\0');
+  // Most of the buffer is never written, and so never resident.
+  const size_t capacity = ZSTD_compressBound(payload.size());
+  const auto frame = std::make_unique_for_overwrite<char[]>(capacity);
   const size_t size =
-      ZSTD_compress2(context.get(), frame.data(), frame.size(), payload.data(), payload.size());
+      ZSTD_compress2(context.get(), frame.get(), capacity, payload.data(), payload.size());
   TL_CHECK(ZSTD_isError(size) == 0, "{}", ZSTD_getErrorName(size));
-  encoded.set_frame(frame.data(), size);
+  encoded.set_frame(frame.get(), size);
   return encoded;
 }
 

@@ -1,5 +1,6 @@
 #include "consensus/state_file.h"
 
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -12,6 +13,28 @@ namespace twinleaf::consensus {
 namespace {
 
 constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kControlFile>();
+constexpr int kPartSize = 256 << 10;
+
+// A cluster map can have many megabytes, so it is written without a serialized copy.
+struct PartStream final : google::protobuf::io::CopyingOutputStream {
+  explicit PartStream(io::PartWriter writer) : write_part(writer) {}
+
+  bool Write(const void* buffer, int size) override {
+    status = write_part({static_cast<const char*>(buffer), static_cast<size_t>(size)});
+    return status.ok();
+  }
+
+  io::PartWriter write_part;
+  Status status;
+};
+
+Status SerializeInParts(const google::protobuf::MessageLite& message, io::PartWriter write_part) {
+  PartStream parts(write_part);
+  google::protobuf::io::CopyingOutputStreamAdaptor output(&parts, kPartSize);
+  if (message.SerializeToZeroCopyStream(&output) && output.Flush()) return OkStatus();
+  parts.status.Update(MakeError(errors::kInternal, "cannot serialize a {}", message.GetTypeName()));
+  return parts.status;
+}
 
 StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
   StatusOr<std::string> contents = io::ReadCheckedFile(disk, path, kFormatVersion);
@@ -24,7 +47,9 @@ StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
 
 Status WriteStateFile(io::Disk& disk, const std::string& path,
                       const google::protobuf::MessageLite& message) {
-  return io::WriteCheckedFile(disk, path, kFormatVersion, message.SerializeAsString());
+  return io::WriteCheckedFile(disk, path, kFormatVersion, [&](io::PartWriter write_part) {
+    return SerializeInParts(message, write_part);
+  });
 }
 
 Status ReadStateFile(io::Disk& disk, const std::string& path,
@@ -47,19 +72,31 @@ Status ReadRestorableStateFile(io::Disk& disk, const std::string& path,
 }
 
 StateFileWriter::StateFileWriter(const io::Environment& environment, std::string path,
-                                 Serializer serializer)
-    : environment_(environment), path_(std::move(path)), serializer_(std::move(serializer)) {}
+                                 MessageSource get_message)
+    : environment_(environment), path_(std::move(path)), get_message_(std::move(get_message)) {}
 
 void StateFileWriter::Write(Task callback) {
   waiting_callbacks_.push_back(std::move(callback));
+  ExchangeUnwrittenMessage(get_message_());
   if (!is_writing_) StartWrite();
+}
+
+StateFileWriter::MessagePointer StateFileWriter::ExchangeUnwrittenMessage(MessagePointer message) {
+  const std::lock_guard lock(message_mutex_);
+  return std::exchange(unwritten_message_, std::move(message));
 }
 
 void StateFileWriter::StartWrite() {
   is_writing_ = true;
-  environment_.workers->Submit([this, contents = serializer_(),
-                                callbacks = std::exchange(waiting_callbacks_, {})]() mutable {
-    const Status status = io::WriteCheckedFile(*environment_.disk, path_, kFormatVersion, contents);
+  environment_.workers->Submit([this, callbacks = std::exchange(waiting_callbacks_, {})]() mutable {
+    // It is null if the previous write has already stored it.
+    MessagePointer message = ExchangeUnwrittenMessage(nullptr);
+    const auto serialize = [&](io::PartWriter write_part) {
+      return SerializeInParts(*std::exchange(message, nullptr), write_part);
+    };
+    const Status status = message == nullptr ? OkStatus()
+                                             : io::WriteCheckedFile(*environment_.disk, path_,
+                                                                    kFormatVersion, serialize);
     if (!status.ok()) {
       environment_.runtime->Terminate(status);
       return;

@@ -5,6 +5,8 @@
 #include <google/protobuf/message_lite.h>
 
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -31,20 +33,25 @@ Status ReadRestorableStateFile(io::Disk& disk, const std::string& path,
 // a write share the next one. A failed write terminates the node.
 class StateFileWriter {
  public:
-  using Serializer = absl::AnyInvocable<std::string()>;
+  using MessagePointer = std::shared_ptr<const google::protobuf::MessageLite>;
+  using MessageSource = absl::AnyInvocable<MessagePointer()>;
 
-  // `serializer` returns the current message, serialized.
-  StateFileWriter(const io::Environment& environment, std::string path, Serializer serializer);
+  // `get_message` returns the current message, which a worker reads, so it must never change.
+  StateFileWriter(const io::Environment& environment, std::string path, MessageSource get_message);
 
   // Runs `callback`, which may be empty, once the file holds the current state or a later one.
   void Write(Task callback);
 
  private:
+  MessagePointer ExchangeUnwrittenMessage(MessagePointer message);
   void StartWrite();
 
   io::Environment environment_;
   std::string path_;
-  Serializer serializer_;
+  MessageSource get_message_;
+  // The newest message that no worker has taken. A queued write keeps no older one in memory.
+  std::mutex message_mutex_;
+  MessagePointer unwritten_message_;
   bool is_writing_ = false;
   std::vector<Task> waiting_callbacks_;
 };

@@ -32,9 +32,13 @@ StatusOr<SnapshotPointer> CatalogStore::GetSnapshot() {
   const topology::CatalogState& state = resources_.control_client->GetMap()->state().catalog();
   if (snapshot_ != nullptr && snapshot_->catalog->version() == state.version()) return snapshot_;
   auto snapshot = std::make_shared<CatalogSnapshot>();
-  TL_ASSIGN_OR_RETURN(
-      snapshot->catalog,
-      catalog::Catalog::Decode(state, snapshot_ == nullptr ? nullptr : snapshot_->catalog.get()));
+  if (resources_.get_catalog) {
+    snapshot->catalog = resources_.get_catalog();
+  } else {
+    TL_ASSIGN_OR_RETURN(
+        snapshot->catalog,
+        catalog::Catalog::Decode(state, snapshot_ == nullptr ? nullptr : snapshot_->catalog.get()));
+  }
   TL_ASSIGN_OR_RETURN(snapshot->jobs, DecodeJobs(state));
   return snapshot_ = std::move(snapshot);
 }

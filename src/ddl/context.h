@@ -30,6 +30,8 @@ struct Resources {
   std::string backup_directory;
   rpc::Transport* transport = nullptr;
   LoadStageClient* load_stages = nullptr;
+  // Optional. Returns the catalog of the current map, so that it is not decoded once more.
+  std::function<catalog::CatalogPointer()> get_catalog;
 };
 
 // The locks of GET_LOCK() that a connection holds.

@@ -232,7 +232,7 @@ std::string FormatCreateView(const catalog::View& view) {
   return fmt::format(
       "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY DEFINER VIEW {} {} AS {}",
       QuoteIdentifier(user), QuoteIdentifier(host), QuoteIdentifier(view.name),
-      FormatNames(view.column_names, ","), view.query);
+      FormatNames(view.column_names, ","), view.query.text());
 }
 
 }  // namespace twinleaf::introspection

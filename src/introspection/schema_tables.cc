@@ -281,8 +281,8 @@ void GenerateViews(MetadataSource& source, RowWriter& writer) {
   for (const catalog::View* view : source.ListViews()) {
     const auto [user, host] = GetDefiner(*view);
     const bool is_readable = source.session().IsReadable(view->database, view->name);
-    writer.AddRow({kCatalog, view->database, view->name, is_readable ? view->query : "", "NONE",
-                   "NO", fmt::format("{}@{}", user, host), "DEFINER",
+    writer.AddRow({kCatalog, view->database, view->name, is_readable ? view->query.text() : "",
+                   "NONE", "NO", fmt::format("{}@{}", user, host), "DEFINER",
                    GetCollationInfo(kDefaultCollation).character_set_name,
                    GetCollationInfo(view->collation.value_or(kDefaultCollation)).name});
   }

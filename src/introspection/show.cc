@@ -171,7 +171,7 @@ StatusOr<std::string> OmitOwnDatabase(const catalog::View& view) {
   const std::string text = sql::FormatQuery(*query, {.rename_database = omit_name});
   const bool has_common_table = text.find("with `") != std::string::npos ||
                                 text.find("with recursive `") != std::string::npos;
-  return names_other_database || has_common_table ? view.query : text;
+  return names_other_database || has_common_table ? view.query.text() : text;
 }
 
 StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,

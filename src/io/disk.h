@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_IO_DISK_H_
 #define TWINLEAF_IO_DISK_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -63,6 +65,10 @@ class Disk {
 // checksum. Blocks.
 Status WriteCheckedFile(Disk& disk, const std::string& path, uint32_t format_version,
                         std::string_view contents);
+// The same, for contents that `write_contents` produces in parts.
+using PartWriter = absl::FunctionRef<Status(std::string_view)>;
+Status WriteCheckedFile(Disk& disk, const std::string& path, uint32_t format_version,
+                        absl::FunctionRef<Status(PartWriter)> write_contents);
 
 // Returns what WriteCheckedFile() stored, or errors::kCorruption for a damaged file, or
 // errors::kUnsupported for another `format_version`. Blocks.

@@ -88,7 +88,10 @@ std::atomic<size_t> stack_limit = SIZE_MAX;
 
 // Idle stacks count towards the limit, and other threads cannot use them.
 size_t GetMaxIdleFiberCount() {
-  return stack_count < stack_limit / 4 * 3 ? kMaxIdleFiberCount : kMaxIdleFiberCountNearLimit;
+  if (stack_count >= stack_limit / 4 * 3) return kMaxIdleFiberCountNearLimit;
+  // Each can keep kMinDeepStackSize resident, outside the memory budget.
+  return std::clamp(GetMemoryBudget() / 4 / kMinDeepStackSize, kMaxIdleFiberCount / 4,
+                    kMaxIdleFiberCount);
 }
 
 }  // namespace

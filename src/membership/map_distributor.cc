@@ -40,9 +40,9 @@ MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transpor
       fetch_timer_(environment.loop),
       save_timer_(environment.loop),
       identity_writer_(environment, files.identity_path,
-                       [this] { return identity_.SerializeAsString(); }),
+                       [this] { return std::make_shared<NodeIdentity>(identity_); }),
       map_writer_(environment, files.map_path,
-                  [this] { return map_->state().SerializeAsString(); }) {}
+                  [this] { return std::shared_ptr<const ClusterState>(map_, &map_->state()); }) {}
 
 void MapDistributor::Publish(const ClusterState& state) {
   if (state.version() <= map_->version() || !RequireSameHistory(state)) return;

@@ -6,6 +6,8 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from pymysql.constants import CLIENT
+
 from tests.cluster.harness import query, wait_until
 
 ROW_COUNT = 200
@@ -50,3 +52,13 @@ def test_abandoned_transactions_roll_back(cluster, database, connection):
     wait_until(lambda: query(connection, count_sessions) == [(1,)], "the sessions to end", 20)
     rows = query(connection, "SELECT id, stock FROM items ORDER BY id FOR UPDATE")
     assert rows == [(index, 0) for index in range(ROW_COUNT)]
+
+
+def test_interactive_client_gets_its_own_idle_timeout(cluster, connection):
+    query(connection, "SET GLOBAL interactive_timeout = 7200")
+    try:
+        for flag, expected in ((CLIENT.INTERACTIVE, 7200), (0, 28800)):
+            with cluster.connect(client_flag=flag) as client:
+                assert query(client, "SELECT @@wait_timeout") == [(expected,)]
+    finally:
+        query(connection, "SET GLOBAL interactive_timeout = DEFAULT")

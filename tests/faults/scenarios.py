@@ -86,6 +86,7 @@ from tests.faults.load_scenarios import (
     load_files,
 )
 from tests.faults.storage_scenarios import refill_large_leaf
+from tests.faults.table_lock_scenarios import fail_lock_holder, hold_locks_through_faults
 from tests.faults.witness_scenarios import fill_witnesses, lose_solo_leaf, recover_stale_disk_image
 
 Scenario = Callable[[Experiment], None]
@@ -171,6 +172,8 @@ STATEMENT_SCENARIOS: dict[str, Scenario] = {
     "auto-increment": generate_serials,
     "auto-increment-pairs-kill": partial(insert_beside_lost_pairs, fault=kill),
     "auto-increment-pairs-freeze": partial(insert_beside_lost_pairs, fault=freeze),
+    "table-locks": partial(hold_locks_through_faults, seconds=8),
+    "table-lock-holder-freeze": partial(fail_lock_holder, fault=freeze),
     **HEAVY_SCENARIOS,
     "backup-parallel": partial(back_up_in_parallel, seconds=10),
     "primary-key": partial(change_keys, seconds=3, has_faults=False, is_primary=True),
@@ -191,6 +194,7 @@ ROOT_SCENARIOS: dict[str, Scenario] = {
     "pair-isolate": partial(fail_pair, fault=isolate, seconds=STALL_SECONDS),
     "master-isolate": partial(fail_aggregator, fault=isolate, is_master=True),
     "aggregator-isolate": partial(fail_aggregator, fault=isolate),
+    "table-lock-holder-isolate": partial(fail_lock_holder, fault=isolate),
     "cluster-split": split_cluster,
     "overlapping-faults": partial(overlap_faults, seconds=20),
     "solo-leaf-isolate": partial(lose_solo_leaf, fault=isolate),

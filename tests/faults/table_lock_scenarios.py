@@ -68,6 +68,10 @@ def hold_locks_through_faults(run: Experiment, seconds: float) -> None:
                 if (total := read_total(holder)) != expected_total:
                     run.report("write under a lock", f"{sql}: {total}, expected {expected_total}")
                 query(holder, "UNLOCK TABLES")
+            # The master can demote a leaf for its repeated pauses a second after the last one.
+            hold_fault(run, 3)
+            if read_total(holder) == expected_total:
+                run.report("lock not released", "no write after UNLOCK TABLES", is_safety=False)
 
 
 def fail_lock_holder(run: Experiment, fault: Fault) -> None:

@@ -85,6 +85,7 @@ def run_scenarios(scenarios, output_directory):
             id="other-partitions",
         ),
         pytest.param(["large-transactions-with-faults", "bulk-load"], id="large-statements"),
+        pytest.param(["table-locks", "table-lock-holder-freeze"], id="table-locks"),
     ],
 )
 def test_history_keeps_the_promises(scenarios, tmp_path):

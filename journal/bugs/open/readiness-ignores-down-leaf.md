@@ -10,7 +10,7 @@ reading the code: `StatusCollector` does not wait for such a node, so the query 
 first taken for a mere race in the test.
 
 **Fix.** None yet. The query should wait for those nodes while no leaf has answered. The same query [admits
-logins](cut-off-aggregator-accepts-login.md), so such a fix needs a check of outdated leaves.
+logins](../fixed/clients/cut-off-aggregator-accepts-login.md), so such a fix needs a check of outdated leaves.
 The original test may fail for this bug; its variant with simultaneous failures must pass.
 
 **Test.** `test_aggregator_is_ready_once_a_leaf_that_was_declared_down_returns` is expected to fail.

@@ -83,7 +83,7 @@ size_t HashLockedDefinitions(const locking::ResourceSet& locked, const catalog::
   for (const auto& [database_name, database] : catalog.databases()) {
     for (const auto& [name, view] : database.views) {
       if (covers_all || locked.FindMode(locking::MakeNameResource(database_name, name))) {
-        hash = absl::HashOf(hash, database_name, name, view.query);
+        hash = absl::HashOf(hash, database_name, name, view.query.text());
       }
     }
   }

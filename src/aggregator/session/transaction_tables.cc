@@ -44,8 +44,9 @@ bool AreCompatible(const Table& earlier, const Table& later) {
 
 size_t HashView(const planner::TableUse& use, const catalog::Catalog& catalog) {
   const catalog::View* view = catalog.FindView(use.database, use.name);
-  return view == nullptr ? 0
-                         : absl::HashOf(view->query, view->default_database, view->column_names);
+  return view == nullptr
+             ? 0
+             : absl::HashOf(view->query.text(), view->default_database, view->column_names);
 }
 
 // Returns the tables whose rows a foreign key action of `plan` can change.

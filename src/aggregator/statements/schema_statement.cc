@@ -252,7 +252,14 @@ Status ExecuteStatement(const sql::BackupStatement& statement, const Request& re
       [&] { return CheckPrivileges(session.account(), privilege::kBackupAdmin); }));
   if (statement.is_restore) TL_RETURN_IF_ERROR(CheckCatalogGrowth(session));
   TL_RETURN_IF_ERROR(AdmitSchemaChange(statement, session));
-  return RunSchemaChange(statement, request);
+  TL_RETURN_IF_ERROR(RunSchemaChange(statement, request));
+  if (!statement.is_restore) return OkStatus();
+  // A backup with more definitions than the nodes have room for is restored nevertheless.
+  session.PinMetadata();
+  if (const Status status = CheckCatalogGrowth(session); !status.ok()) {
+    session.evaluation().warnings.Add(status);
+  }
+  return OkStatus();
 }
 
 Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const Request& request) {

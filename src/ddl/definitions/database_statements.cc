@@ -66,7 +66,7 @@ catalog::Catalog CopyWithUntypedStubViews(const catalog::Catalog& catalog) {
   catalog::Catalog copy = catalog;
   for (const auto& [database_name, database] : catalog.databases()) {
     for (const auto& [name, view] : database.views) {
-      if (!RE2::FullMatch(view.query, stub_pattern)) continue;
+      if (!RE2::FullMatch(view.query.text(), stub_pattern)) continue;
       catalog::View untyped = view;
       const std::vector<std::string_view> items(view.column_names.size(), "null");
       untyped.query = fmt::format("select {}", fmt::join(items, ", "));

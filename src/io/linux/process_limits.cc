@@ -61,6 +61,13 @@ ResourceUsage ReadResourceUsage() {
           std::chrono::nanoseconds(running_nanoseconds + run_queue_nanoseconds)};
 }
 
+size_t ReadResidentSize() {
+  size_t mapped_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
 size_t GetDescriptorLimit() { return sysconf(_SC_OPEN_MAX); }
 
 size_t GetMappingLimit() {

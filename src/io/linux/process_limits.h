@@ -15,6 +15,9 @@ void PrepareProcessForConnections();
 
 ResourceUsage ReadResourceUsage();
 
+// Returns the resident memory of the process in bytes, or zero if it cannot be read.
+size_t ReadResidentSize();
+
 // Returns how many file descriptors the process may have open.
 size_t GetDescriptorLimit();
 

@@ -3,7 +3,10 @@
 The gaps that they cause are timings, which the fault checker measures.
 """
 
+import contextlib
+
 import pytest
+from pymysql.constants import COMMAND
 
 from tests.cluster.harness import query
 from tests.faults.heavy_clients import HEAVY_LOADS, HeavyClients, measure_peak_memory
@@ -32,6 +35,27 @@ def test_leaves_keep_to_the_lowest_enforced_memory_limit(start_cluster):
         clients.lock_many_rows()
         clients.leave_transactions_open()
     assert max(peaks.values()) <= 1, peaks
+
+
+def test_aggregator_allows_for_what_earlier_clients_left_in_its_caches(start_cluster):
+    cluster = start_cluster(
+        aggregators=1, leaves=2, threads=1, partitions=16, memory_limit="128MiB"
+    )
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE heavy")
+    clients = HeavyClients(cluster, "heavy")
+    # These fill the plan cache, and the pools of stacks and output buffers.
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(cluster.connect()) for _ in range(900)]
+        for index, connection in enumerate(connections):
+            delay = f"{'ABS(' * 15}SLEEP(1){')' * 15}"
+            sql = f"SELECT {delay} AS c{index}, SPACE(15000)"
+            connection._execute_command(COMMAND.COM_QUERY, sql)
+        for connection in connections:
+            connection._read_query_result()
+    with measure_peak_memory(cluster) as peaks:
+        clients.transfer_large_rows()
+    assert peaks["aggregator-0"] <= 1, peaks
 
 
 def test_update_holds_each_row_once(start_cluster):

@@ -14,7 +14,6 @@ from pymysql.constants import COMMAND
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
 from tests.faults.kernel_features import deny_kernel_feature
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 def require_descriptors(connection_count):
@@ -343,7 +342,6 @@ def test_large_catalog_keeps_to_the_limit(start_cluster, kind, definition):
     assert max(peaks.values()) <= 1, peaks
 
 
-@known_bug("journal/bugs/open/catalog-memory.md", is_deterministic=False)
 def test_catalog_keeps_to_a_lowered_limit(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="512MiB")
     with cluster.connect() as connection:
@@ -356,7 +354,9 @@ def test_catalog_keeps_to_a_lowered_limit(start_cluster):
     cluster.run_command("start")
     with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
         query(connection, "DROP VIEW shop.v0")
-    assert_known_bug_fixed(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
+    assert max(peaks.values()) <= 1, peaks
+    for name in peaks:
+        assert "the catalog takes up to" in (cluster.directory / f"{name}.log").read_text()
 
 
 @pytest.mark.parametrize(

@@ -21,6 +21,16 @@ TEST_F(SystemVariableTest, SetGlobalReturnsOnceEveryAggregatorHasTheValue) {
   EXPECT_EQ(ConnectAs(1, "root")->Query("SELECT @@time_zone"), "+02:00");
 }
 
+TEST_F(SystemVariableTest, SqlNotesSuppressesOnlyNotes) {
+  for (const std::string value : {"1", "0"}) {
+    ASSERT_EQ(Query("SET sql_notes = " + value), "OK");
+    ASSERT_EQ(Query("DROP TABLE IF EXISTS missing"), "OK");
+    EXPECT_EQ(Query("SELECT @@warning_count"), value);
+    ASSERT_EQ(Query("DO 1 / 0"), "OK");
+    EXPECT_EQ(Query("SELECT @@warning_count"), "1");
+  }
+}
+
 TEST_F(SystemVariableTest, HintAssignsAVariableForOneStatement) {
   const std::string text =
       R"(SELECT /*+ SET_VAR(time_zone = "+05:00") SET_VAR(group_concat_max_len=2K) SET_VAR(sort_buffer_size = 16M) */ HOUR(FROM_UNIXTIME(0)), LENGTH(GROUP_CONCAT(REPEAT(1, 3000))))";
