@@ -112,17 +112,18 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
 
 StatusOr<expression::AggregatePtr> FunctionBinder::BindAggregateCall(const sql::Expression& node,
                                                                      Scope& scope) {
-  expression::AggregateCall call{.name = node.name, .distinct = node.is_distinct};
+  expression::AggregateCall call{.function = expression::FindFunctionId(node.name),
+                                 .distinct = node.is_distinct};
   TL_ASSIGN_OR_RETURN(call.arguments, expressions_.BindList(node.arguments, scope));
-  TL_RETURN_IF_ERROR(
-      state_.derivation.DeriveArguments(expression::FindFunctionId(node.name), call.arguments));
-  if (node.name.starts_with("json_")) ConvertStoredPredicates(node.arguments, call.arguments);
+  TL_RETURN_IF_ERROR(state_.derivation.DeriveArguments(call.function, call.arguments));
+  if (expression::kJsonAggregates.Contains(call.function))
+    ConvertStoredPredicates(node.arguments, call.arguments);
   // A member keeps the digits of a quotient.
-  if (node.name.starts_with("json_") && !call.arguments.empty() &&
+  if (expression::kJsonAggregates.Contains(call.function) && !call.arguments.empty() &&
       call.arguments.back()->type().id == TypeId::kDecimal) {
     call.arguments.back() = expression::MakeCast(call.arguments.back(), DataType::Json());
   }
-  if (node.name == "group_concat") {
+  if (call.function == FunctionId::kGroupConcat) {
     call.separator = node.text;
     for (Expression& argument : call.arguments) {
       if (argument->type().id == TypeId::kBit && (node.is_distinct || !node.order_by.empty())) {
@@ -144,7 +145,8 @@ StatusOr<expression::AggregatePtr> FunctionBinder::BindAggregateCall(const sql::
     call.order_by.push_back(
         {std::move(key), item.is_descending ? SortOrder::kDescending : SortOrder::kAscending});
   }
-  if (call.distinct && (call.name == "count" || call.name == "group_concat"))
+  if (call.distinct &&
+      (call.function == FunctionId::kCount || call.function == FunctionId::kGroupConcat))
     std::ranges::transform(call.arguments, call.arguments.begin(), MakeGroupKey);
   return expression::MakeAggregate(std::move(call));
 }
@@ -166,11 +168,14 @@ StatusOr<Expression> FunctionBinder::BindAggregate(const sql::Expression& node, 
   Scope& owner = FindAggregateOwner(*function, earlier_counts, state_.IsStored(), scope);
   // Without GROUP BY, no temporary table of MySQL rounds the extreme or the sum of quotients.
   const DataType declared_type = function->type();
-  if ((node.name == "min" || node.name == "max" || (node.name == "sum" && !node.is_distinct)) &&
+  const FunctionId function_id = function->call().function;
+  if ((function_id == FunctionId::kMin || function_id == FunctionId::kMax ||
+       (function_id == FunctionId::kSum && !node.is_distinct)) &&
       owner.select != nullptr && owner.select->group_by.empty()) {
     if (Expression argument = WidenQuotient(function->call().arguments[0], /*is_stored=*/false)) {
-      TL_ASSIGN_OR_RETURN(function, expression::MakeAggregate(
-                                        {.name = node.name, .arguments = {std::move(argument)}}));
+      TL_ASSIGN_OR_RETURN(
+          function,
+          expression::MakeAggregate({.function = function_id, .arguments = {std::move(argument)}}));
     }
   }
   const auto reads_aggregate = [&](const Expression& argument) {
@@ -206,7 +211,7 @@ StatusOr<Expression> FunctionBinder::BindAggregate(const sql::Expression& node, 
   Expression result = statement_.slots.MakeReference(found->slot);
   // An aggregate is no column, and columns of these types have their own rules of comparison.
   const TypeId id = result->type().id;
-  if (node.name == "avg" && id == TypeId::kDecimal) {
+  if (function_id == FunctionId::kAvg && id == TypeId::kDecimal) {
     return MakeQuotient(std::move(result), GetAverageType(*found->function));
   }
   if (result->type().scale != declared_type.scale)

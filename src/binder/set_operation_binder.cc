@@ -220,10 +220,11 @@ Status SetOperationBinder::MatchOperands(const sql::SetOperation& operation, Bou
     grouped->from = {.sources = {MakeDerivedSource(std::move(numbered))}};
     grouped->group_keys.push_back(slots.MakeReference(copy));
   }
-  TL_ASSIGN_OR_RETURN(expression::AggregatePtr function,
-                      expression::MakeAggregate({.name = is_except ? "max" : "count",
-                                                 .arguments = {slots.MakeReference(tag)},
-                                                 .distinct = !is_except}));
+  TL_ASSIGN_OR_RETURN(
+      expression::AggregatePtr function,
+      expression::MakeAggregate({.function = is_except ? FunctionId::kMax : FunctionId::kCount,
+                                 .arguments = {slots.MakeReference(tag)},
+                                 .distinct = !is_except}));
   const Slot result = slots.Add(function->type(), expression::FormatAggregate(*function));
   grouped->aggregates.push_back({result, std::move(function)});
   const auto expected = static_cast<int64_t>(is_except ? 0 : append.branches.size());

@@ -171,7 +171,7 @@ StatusOr<Expression> WindowBinder::BindWindowFunction(const sql::Expression& nod
 
 StatusOr<DataType> WindowBinder::BindWindowCall(const sql::Expression& node, Scope& scope,
                                                 plan::WindowFunction& function) {
-  if (node.is_distinct || node.name == "group_concat") {
+  if (node.is_distinct || expression::FindFunctionId(node.name) == FunctionId::kGroupConcat) {
     return MakeUnsupportedError("DISTINCT and GROUP_CONCAT in window functions");
   }
   if (expression::IsAggregateName(node.name)) {

@@ -112,7 +112,7 @@ Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
   query.locking = {};
   TL_ASSIGN_OR_RETURN(LogicalQueryPointer rows, binder_.queries().BindQuery(query, nullptr));
   TL_ASSIGN_OR_RETURN(expression::AggregatePtr function,
-                      expression::MakeAggregate({.name = "count"}));
+                      expression::MakeAggregate({.function = FunctionId::kCount}));
   const Slot slot = logical_.slots.Add(function->type(), "found_rows");
   const LogicalQuery count{.from = {.sources = {MakeDerivedSource(std::move(rows))}},
                            .is_grouped = true,

@@ -197,9 +197,8 @@ class WindowPartition {
   Status RestartAggregate(const expression::Aggregate& aggregate, RowRange frame,
                           RunningAggregate& running) {
     // The partial results of a function that collects its values would take quadratic memory.
-    const std::string& name = aggregate.call().name;
     const bool is_collecting =
-        aggregate.call().distinct || name == "group_concat" || name.starts_with("json_");
+        aggregate.call().distinct || expression::CollectsValues(aggregate.call());
     const size_t start =
         is_collecting || frame.end - frame.begin < kMinSuffixCount ? frame.begin : frame.end;
     running = {.rows = {start, start}, .previous_frame = frame};

@@ -262,30 +262,33 @@ class Reproducible final : public Accumulator {
 
 }  // namespace
 
-std::unique_ptr<Accumulator> MakeReproducibleAccumulator(std::string_view name,
+std::unique_ptr<Accumulator> MakeReproducibleAccumulator(FunctionId function,
                                                          const DataType& argument_type) {
-  std::unique_ptr<Accumulator> accumulator = MakeAccumulator(name, argument_type);
+  std::unique_ptr<Accumulator> accumulator = MakeAccumulator(function, argument_type);
   if (accumulator == nullptr || accumulator->conversion != Conversion::kDouble) return accumulator;
-  return std::make_unique<Reproducible>(std::move(accumulator), name != "sum" && name != "avg");
+  return std::make_unique<Reproducible>(
+      std::move(accumulator), function != FunctionId::kSum && function != FunctionId::kAvg);
 }
 
-std::unique_ptr<Accumulator> MakeAccumulator(std::string_view name, const DataType& argument_type) {
-  if (name == "count") return std::make_unique<Count>();
-  if (name == "sum" || name == "avg") {
+std::unique_ptr<Accumulator> MakeAccumulator(FunctionId function, const DataType& argument_type) {
+  if (function == FunctionId::kCount) return std::make_unique<Count>();
+  if (function == FunctionId::kSum || function == FunctionId::kAvg) {
     if (GetArithmeticType(argument_type).IsFloatingPoint())
-      return std::make_unique<DoubleSum>(argument_type, name == "avg");
-    return std::make_unique<ExactSum>(argument_type, name == "avg");
+      return std::make_unique<DoubleSum>(argument_type, function == FunctionId::kAvg);
+    return std::make_unique<ExactSum>(argument_type, function == FunctionId::kAvg);
   }
-  if (name == "min") return std::make_unique<Extreme>(argument_type, -1);
-  if (name == "max") return std::make_unique<Extreme>(argument_type, 1);
-  if (name == "any_value") return std::make_unique<Extreme>(argument_type, 0);
-  if (name == "bit_and") return std::make_unique<BitCombination<std::bit_and<>, ~uint64_t{0}>>();
-  if (name == "bit_or") return std::make_unique<BitCombination<std::bit_or<>, 0>>();
-  if (name == "bit_xor") return std::make_unique<BitCombination<std::bit_xor<>, 0>>();
+  if (function == FunctionId::kMin) return std::make_unique<Extreme>(argument_type, -1);
+  if (function == FunctionId::kMax) return std::make_unique<Extreme>(argument_type, 1);
+  if (function == FunctionId::kAnyValue) return std::make_unique<Extreme>(argument_type, 0);
+  if (function == FunctionId::kBitAnd)
+    return std::make_unique<BitCombination<std::bit_and<>, ~uint64_t{0}>>();
+  if (function == FunctionId::kBitOr) return std::make_unique<BitCombination<std::bit_or<>, 0>>();
+  if (function == FunctionId::kBitXor) return std::make_unique<BitCombination<std::bit_xor<>, 0>>();
   const bool is_deviation =
-      name == "std" || name == "stddev" || name == "stddev_pop" || name == "stddev_samp";
-  if (is_deviation || name == "variance" || name == "var_pop" || name == "var_samp") {
-    return std::make_unique<Variance>(name.ends_with("_samp"), is_deviation);
+      function == FunctionId::kStddevPop || function == FunctionId::kStddevSamp;
+  if (is_deviation || function == FunctionId::kVarPop || function == FunctionId::kVarSamp) {
+    return std::make_unique<Variance>(
+        function == FunctionId::kStddevSamp || function == FunctionId::kVarSamp, is_deviation);
   }
   return nullptr;
 }

@@ -32,11 +32,11 @@ class Accumulator {
   InlineStep column_step = InlineStep::kNone;  // If the argument is a column.
 };
 
-// Returns null if `name`, in lower case, is no such function.
-std::unique_ptr<Accumulator> MakeAccumulator(std::string_view name, const DataType& argument_type);
+// Returns null if `function` needs none.
+std::unique_ptr<Accumulator> MakeAccumulator(FunctionId function, const DataType& argument_type);
 
 // The same for AggregateCall::is_reproducible.
-std::unique_ptr<Accumulator> MakeReproducibleAccumulator(std::string_view name,
+std::unique_ptr<Accumulator> MakeReproducibleAccumulator(FunctionId function,
                                                          const DataType& argument_type);
 
 }  // namespace twinleaf::expression

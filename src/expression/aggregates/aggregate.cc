@@ -26,7 +26,7 @@ class StreamingAggregate final : public Aggregate {
   StreamingAggregate(AggregateCall aggregate_call, std::unique_ptr<Accumulator> accumulator)
       : Aggregate(std::move(aggregate_call), accumulator->result_type),
         accumulator_(std::move(accumulator)),
-        accepts_null_(call().name == "any_value") {
+        accepts_null_(call().function == FunctionId::kAnyValue) {
     if (call().arguments.empty()) {
       inline_step_ = InlineStep::kCountRow;
       return;
@@ -324,49 +324,53 @@ class JsonAggregate final : public CollectingAggregate {
   }
 };
 
-bool CollectsValues(const AggregateCall& call) {
-  return call.name == "group_concat" || call.name.starts_with("json_");
+bool IsAggregate(FunctionId function) {
+  return CollectsValues({.function = function}) || MakeAccumulator(function, {}) != nullptr;
 }
 
 bool AcceptsArgumentCount(const AggregateCall& call) {
   const size_t count = call.arguments.size();
-  if (call.name == "count") return call.distinct ? count >= 1 : count <= 1;
-  if (call.name == "group_concat") return count >= 1;
-  return count == (call.name == "json_objectagg" ? 2 : 1);
+  if (call.function == FunctionId::kCount) return call.distinct ? count >= 1 : count <= 1;
+  if (call.function == FunctionId::kGroupConcat) return count >= 1;
+  return count == (call.function == FunctionId::kJsonObjectagg ? 2 : 1);
 }
 
 }  // namespace
 
+bool CollectsValues(const AggregateCall& call) {
+  return call.function == FunctionId::kGroupConcat || kJsonAggregates.Contains(call.function);
+}
+
 bool IsAggregateName(std::string_view name) {
-  const std::string lower_name = ToLowerAscii(name);
-  return lower_name == "group_concat" || lower_name == "json_arrayagg" ||
-         lower_name == "json_objectagg" ||
-         (lower_name != "any_value" && MakeAccumulator(lower_name, {}) != nullptr);
+  const FunctionId function = FindFunctionId(name);
+  return function != FunctionId::kAnyValue && IsAggregate(function);
 }
 
 StatusOr<AggregatePtr> MakeAggregate(AggregateCall call) {
-  call.name = ToLowerAscii(call.name);
-  if (!IsAggregateName(call.name) && call.name != "any_value") {
-    return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", call.name);
+  const std::string_view name = GetFunctionName(call.function);
+  if (!IsAggregate(call.function)) {
+    return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", name);
   }
   if (!AcceptsArgumentCount(call) || (!call.order_by.empty() && !CollectsValues(call))) {
     return MakeError(errors::kSyntax,
-                     "Incorrect arguments in the call to the aggregate function '{}'", call.name);
+                     "Incorrect arguments in the call to the aggregate function '{}'", name);
   }
-  if (call.name == "group_concat") {
-    const DerivedCollation derived = DeriveCollation(call.arguments, call.name);
+  if (call.function == FunctionId::kGroupConcat) {
+    const DerivedCollation derived = DeriveCollation(call.arguments, name);
     return std::make_shared<GroupConcat>(std::move(call), derived.collation);
   }
-  if (call.name.starts_with("json_")) return std::make_shared<JsonAggregate>(std::move(call));
+  if (kJsonAggregates.Contains(call.function))
+    return std::make_shared<JsonAggregate>(std::move(call));
   const DataType argument_type = call.arguments.empty() ? DataType() : call.arguments[0]->type();
-  if (call.name.starts_with("bit_") && argument_type.IsBinaryString() &&
-      !argument_type.IsHexLiteral()) {
+  if (FunctionSet{FunctionId::kBitAnd, FunctionId::kBitOr, FunctionId::kBitXor}.Contains(
+          call.function) &&
+      argument_type.IsBinaryString() && !argument_type.IsHexLiteral()) {
     return MakeUnsupportedError("bit operations on binary strings");
   }
   std::unique_ptr<Accumulator> accumulator =
-      call.is_reproducible ? MakeReproducibleAccumulator(call.name, argument_type)
-                           : MakeAccumulator(call.name, argument_type);
-  if (call.distinct && call.name != "min" && call.name != "max") {
+      call.is_reproducible ? MakeReproducibleAccumulator(call.function, argument_type)
+                           : MakeAccumulator(call.function, argument_type);
+  if (call.distinct && call.function != FunctionId::kMin && call.function != FunctionId::kMax) {
     return std::make_shared<DistinctAggregate>(std::move(call), std::move(accumulator));
   }
   return std::make_shared<StreamingAggregate>(std::move(call), std::move(accumulator));
@@ -386,7 +390,7 @@ StatusOr<AggregatePtr> MakeReproducible(const AggregatePtr& function,
 bool AreEqual(const Aggregate& left, const Aggregate& right) {
   const AggregateCall& first = left.call();
   const AggregateCall& second = right.call();
-  return first.name == second.name && first.distinct == second.distinct &&
+  return first.function == second.function && first.distinct == second.distinct &&
          first.separator == second.separator && first.is_reproducible == second.is_reproducible &&
          std::ranges::equal(
              first.arguments, second.arguments,
@@ -399,8 +403,8 @@ bool AreEqual(const Aggregate& left, const Aggregate& right) {
 
 std::string FormatAggregate(const Aggregate& aggregate) {
   const AggregateCall& call = aggregate.call();
-  std::string text =
-      call.name + (call.distinct ? "(distinct " : "(") + (call.arguments.empty() ? "*" : "");
+  std::string text = std::string(GetFunctionName(call.function)) +
+                     (call.distinct ? "(distinct " : "(") + (call.arguments.empty() ? "*" : "");
   std::string_view separator;
   for (const ExpressionPtr& argument : call.arguments)
     text.append(std::exchange(separator, ", ")).append(FormatExpression(*argument));
@@ -415,7 +419,7 @@ std::string FormatAggregate(const Aggregate& aggregate) {
 void WriteAggregate(const Aggregate& aggregate, ByteWriter& writer,
                     EncodingDictionary& dictionary) {
   const AggregateCall& call = aggregate.call();
-  writer.WriteString(call.name);
+  writer.WriteString(GetFunctionName(call.function));
   writer.WriteBool(call.distinct);
   writer.WriteBool(call.is_reproducible);
   writer.WriteString(call.separator);
@@ -431,7 +435,7 @@ void WriteAggregate(const Aggregate& aggregate, ByteWriter& writer,
 
 StatusOr<AggregatePtr> ReadAggregate(ByteReader& reader, EncodingDictionary& dictionary) {
   AggregateCall call;
-  call.name = reader.ReadString();
+  call.function = FindFunctionId(reader.ReadString());
   call.distinct = reader.ReadBool();
   call.is_reproducible = reader.ReadBool();
   call.separator = reader.ReadString();

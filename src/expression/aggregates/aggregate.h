@@ -24,7 +24,7 @@ struct AggregateCall {
   // count, sum, avg, min, max, group_concat, bit_and, bit_or, bit_xor, std, stddev, stddev_pop,
   // stddev_samp, variance, var_pop, var_samp, json_arrayagg, json_objectagg; and any_value, which
   // keeps the first row's value, NULL or not, for columns that are not grouped.
-  std::string name;
+  FunctionId function = FunctionId::kNone;
   ExpressionList arguments;  // Empty for COUNT(*).
   bool distinct = false;
   std::vector<OrderKey> order_by;  // GROUP_CONCAT and the JSON aggregates only.
@@ -102,6 +102,12 @@ using AggregatePtr = std::shared_ptr<const Aggregate>;
 
 // Names are case-insensitive. It is false for any_value, which is also a scalar function.
 bool IsAggregateName(std::string_view name);
+
+inline constexpr FunctionSet kJsonAggregates = {FunctionId::kJsonArrayagg,
+                                                FunctionId::kJsonObjectagg};
+
+// Returns whether the state of `call` holds all values of its group.
+bool CollectsValues(const AggregateCall& call);
 
 // To rewrite an aggregate's arguments, change a copy of its call() and bind that.
 StatusOr<AggregatePtr> MakeAggregate(AggregateCall call);

@@ -106,9 +106,10 @@ template <typename Function>
 Action Cast(Position position, OperandTest test, Function cast) {
   if constexpr (std::is_invocable_v<Function, ExpressionPtr>) {
     return MakeCastAction(position, std::move(test),
-                          [=](const ExpressionPtr& operand, const Call&) { return cast(operand); });
+                          [cast = std::move(cast)](const ExpressionPtr& operand,
+                                                   const Call& /*call*/) { return cast(operand); });
   } else {
-    return MakeCastAction(position, std::move(test), cast);
+    return MakeCastAction(position, std::move(test), std::move(cast));
   }
 }
 

@@ -5,6 +5,8 @@
 namespace twinleaf::optimizer {
 namespace {
 
+using expression::FunctionId;
+
 // Returns the keys of the GROUP BY of `query`, or else of its DISTINCT. Returns none if other
 // clauses see the rows of several groups, or single rows.
 ExpressionList GetGroupKeys(const LogicalQuery& query) {
@@ -56,11 +58,11 @@ std::vector<plan::SortKey> GetExtremumOrders(const LogicalQuery& query) {
   std::vector<plan::SortKey> orders;
   for (const plan::AggregateOutput& aggregate : query.aggregates) {
     const expression::AggregateCall& call = aggregate.function->call();
-    if ((call.name != "min" && call.name != "max") || !IsColumn(call.arguments[0]) ||
-        call.arguments[0]->type().HasMembers()) {
+    if ((call.function != FunctionId::kMin && call.function != FunctionId::kMax) ||
+        !IsColumn(call.arguments[0]) || call.arguments[0]->type().HasMembers()) {
       return {};
     }
-    const plan::SortKey order{call.arguments[0]->index(), call.name == "max"};
+    const plan::SortKey order{call.arguments[0]->index(), call.function == FunctionId::kMax};
     if (std::ranges::count(orders, order) == 0) orders.push_back(order);
   }
   return orders;

@@ -28,8 +28,9 @@ bool IsSafeArgument(const Expression& value, const SlotSet& columns) {
 }
 
 bool CanRunEarly(const expression::AggregateCall& call, const SlotSet& columns) {
-  const bool is_sum = call.name == "sum" || call.name == "avg";
-  return (is_sum || call.name == "count" || call.name == "min" || call.name == "max") &&
+  const bool is_sum = call.function == FunctionId::kSum || call.function == FunctionId::kAvg;
+  return (is_sum || call.function == FunctionId::kCount || call.function == FunctionId::kMin ||
+          call.function == FunctionId::kMax) &&
          !call.distinct && std::ranges::all_of(call.arguments, [&](const Expression& argument) {
            return (!is_sum || argument->type().IsNumeric()) && IsSafeArgument(argument, columns);
          });

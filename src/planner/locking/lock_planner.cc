@@ -199,7 +199,7 @@ StatusOr<Stream> LockPlanner::PlanLockedPrefix(const LogicalQuery& query, const 
   };
   TL_ASSIGN_OR_RETURN(
       expression::AggregatePtr find_last,
-      expression::MakeAggregate({.name = is_backward ? "min" : "max",
+      expression::MakeAggregate({.function = is_backward ? FunctionId::kMin : FunctionId::kMax,
                                  .arguments = {statement_.slots.MakeReference(key)}}));
   plan::Aggregate first_pass{.aggregates = {{last_key, std::move(find_last)}},
                              .has_default_row = true};

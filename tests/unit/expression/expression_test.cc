@@ -186,10 +186,11 @@ TEST(AggregateTest, MergesUnevenAndEmptyPartitionsThatShareAValue) {
     std::string bytes;
     ByteWriter writer(&bytes);
     EncodingDictionary written;
-    WriteAggregate(
-        *MakeAggregate({test_case.name, {MakeColumn(0, DataType::BigInt())}, test_case.distinct})
-             .value(),
-        writer, written);
+    WriteAggregate(*MakeAggregate({FindFunctionId(test_case.name),
+                                   {MakeColumn(0, DataType::BigInt())},
+                                   test_case.distinct})
+                        .value(),
+                   writer, written);
     ByteReader reader(bytes);
     EncodingDictionary read;
     const AggregatePtr aggregate = ReadAggregate(reader, read).value();
