@@ -13,7 +13,12 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} partitions have one copy; the loss of its leaf would lose writes"
+          summary: "{{ $value }} partitions have only one in-sync copy"
+      - alert: TwinleafWitnessLogFull
+        expr: max by (job) (twinleaf_partitions_witness_log_full) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} partitions have acknowledged writes on only one disk"
       - alert: TwinleafNoMaster
         expr: max by (job) (twinleaf_master_available) == 0
         for: 30s
