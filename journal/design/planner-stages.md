@@ -34,6 +34,9 @@ sqllogictest and of the query generator. Instructions in `PlanStatement`, counte
 | Generated queries | 326.2 million | 325.3 million |
 | Marketplace, sysbench and TPC-C | 6.77 million | 6.72 million |
 
+Returning errors had one cost that no test showed. Each `StatusOr<Stream>` enlarges its caller's stack frame, and 230 nested outer
+joins then overflowed a fiber's stack. The recursive join functions now change their stream in place, and a test nests joins to the limit.
+
 ## Grouping sets
 
 `ROLLUP` was a join with a table of levels, with each key inside `IF`. The operator `GroupingSets` keeps the types of the keys,

@@ -62,7 +62,7 @@ StatusOr<Stream> JoinPlanner::PlanGroup(JoinGroup group, const optimizer::OrderR
                                            !source->earlier_slots.empty(),
                         .has_limit = order.has_limit,
                         .is_semi_join = is_semi_join};
-    TL_ASSIGN_OR_RETURN(stream, JoinSource(std::move(stream), step));
+    TL_RETURN_IF_ERROR(JoinSource(step, stream));
     if (is_outer) TL_RETURN_IF_ERROR(expressions_.ApplyFilter(conjuncts, stream));
   }
   TL_RETURN_IF_ERROR(expressions_.ApplyFilter(joins.conditions, stream));
@@ -71,8 +71,7 @@ StatusOr<Stream> JoinPlanner::PlanGroup(JoinGroup group, const optimizer::OrderR
   return stream;
 }
 
-StatusOr<Stream> JoinPlanner::JoinSource(Stream left, const JoinStep& step) {
-  const bool is_outer = step.source.kind == Source::Kind::kOuterJoin;
+Status JoinPlanner::JoinSource(const JoinStep& step, Stream& left) {
   ExpressionList own_conjuncts;
   ExpressionList links;
   for (const Expression& conjunct : step.conjuncts) {
@@ -91,8 +90,8 @@ StatusOr<Stream> JoinPlanner::JoinSource(Stream left, const JoinStep& step) {
     TL_ASSIGN_OR_RETURN(Stream lookup, sources_.PlanSource(step.source, step.conjuncts, {}));
     --lookup_depth_;
     if (step.is_semi_join && !lookup.is_open) {
-      TL_ASSIGN_OR_RETURN(std::optional<Stream> joined, TrySemiJoin(left, step, right.cost));
-      if (joined) return *std::move(joined);
+      TL_ASSIGN_OR_RETURN(const bool is_joined, TrySemiJoin(step, right.cost, left));
+      if (is_joined) return OkStatus();
     }
     // The calls of a closed stream cannot be batched.
     const double lookup_cost = lookup.cost + (lookup.is_open ? 0 : optimizer::kFanOutCost);
@@ -112,36 +111,42 @@ StatusOr<Stream> JoinPlanner::JoinSource(Stream left, const JoinStep& step) {
   if (is_hashed && !step.keeps_left_side && left.row_count < right.row_count)
     std::swap(left, right);
 
+  TL_RETURN_IF_ERROR(JoinStreams(step, links, is_hashed, left, right));
+  left.row_count = std::min(row_count, optimizer::kTableRowCount * optimizer::kTableRowCount);
+  left.cost = cost;
+  return OkStatus();
+}
+
+Status JoinPlanner::JoinStreams(const JoinStep& step, const ExpressionList& links, bool is_hashed,
+                                Stream& left, Stream& right) {
+  const bool is_outer = step.source.kind == Source::Kind::kOuterJoin;
   TL_ASSIGN_OR_RETURN(std::optional<Stream> joined,
                       JoinInPartition(left, right, links, is_outer, is_hashed));
   if (!joined) {
     // A batch looks up equal keys once.
-    const bool is_batched = !is_hashed && right.is_open && !needs_lookups;
+    const bool is_batched = !is_hashed && right.is_open && !RunsForEachLookup(step.source);
     if (step.has_limit) ApplyPagination(statement_.slots, left);
     left.Close();
     right.Close();
     TL_ASSIGN_OR_RETURN(joined, BuildJoin(std::move(left), std::move(right), links, is_outer,
                                           is_hashed, is_batched));
   }
-  joined->row_count = std::min(row_count, optimizer::kTableRowCount * optimizer::kTableRowCount);
-  joined->cost = cost;
-  return *std::move(joined);
+  left = *std::move(joined);
+  return OkStatus();
 }
 
 // The distinct rows of a subquery come together on the aggregator, which prevents batched lookups.
 // A semi-join needs no DISTINCT.
-StatusOr<std::optional<Stream>> JoinPlanner::TrySemiJoin(const Stream& left, const JoinStep& step,
-                                                         double max_cost) {
+StatusOr<bool> JoinPlanner::TrySemiJoin(const JoinStep& step, double max_cost, Stream& left) {
   const LogicalQueryPointer query = optimizer::SubqueryRewriter::RemoveDistinct(step.source);
-  if (query == nullptr) return std::nullopt;
+  if (query == nullptr) return false;
   TL_ASSIGN_OR_RETURN(Stream lookup, sources_.PlanDerived(*query, step.conjuncts));
   if (!lookup.is_open || !lookup.residual.empty() || left.row_count * lookup.cost > max_cost)
-    return std::nullopt;
+    return false;
   lookup.Push(plan::Limit{.limit = {expression::MakeConstant(Value::Int(1))}});
-  Stream joined = left;
-  if (step.has_limit) ApplyPagination(statement_.slots, joined);
-  ApplyBatchedFilter(plan::Join::Kind::kSemi, std::move(lookup), joined);
-  return joined;
+  if (step.has_limit) ApplyPagination(statement_.slots, left);
+  ApplyBatchedFilter(plan::Join::Kind::kSemi, std::move(lookup), left);
+  return true;
 }
 
 StatusOr<std::optional<Stream>> JoinPlanner::JoinInPartition(Stream left, Stream right,

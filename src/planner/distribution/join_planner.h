@@ -33,9 +33,12 @@ class JoinPlanner {
     bool is_semi_join = false;  // Nothing after the step reads the slots of `source`.
   };
 
-  StatusOr<Stream> JoinSource(Stream left, const JoinStep& step);
-  StatusOr<std::optional<Stream>> TrySemiJoin(const Stream& left, const JoinStep& step,
-                                              double max_cost);
+  // These three replace `left` by the join.
+  Status JoinSource(const JoinStep& step, Stream& left);
+  // Nested joins recurse through JoinSource(), so its stack frame must not have their streams.
+  [[gnu::noinline]] StatusOr<bool> TrySemiJoin(const JoinStep& step, double max_cost, Stream& left);
+  [[gnu::noinline]] Status JoinStreams(const JoinStep& step, const ExpressionList& links,
+                                       bool is_hashed, Stream& left, Stream& right);
   StatusOr<std::optional<Stream>> JoinInPartition(Stream left, Stream right,
                                                   const ExpressionList& links, bool is_outer,
                                                   bool is_hashed);

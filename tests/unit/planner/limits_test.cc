@@ -78,6 +78,17 @@ TEST_F(LimitsTest, RefusesExponentialExpansion) {
               StartsWith("ERROR 3170"));
 }
 
+TEST_F(LimitsTest, RunsOuterJoinsThatAreNestedUpToTheLimit) {
+  ASSERT_EQ(Query("CREATE VIEW v0 AS SELECT a FROM t"), "OK");
+  const std::string joins = Repeat("RIGHT JOIN t t{1} ON t{1}.b = t{0}.a", 54, " ");
+  for (int number = 1; number <= 5; ++number) {
+    ASSERT_EQ(Query(fmt::format("CREATE VIEW v{} AS SELECT t54.a FROM v{} t0 {}", number,
+                                number - 1, joins)),
+              "OK");
+  }
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM v5"), "2");
+}
+
 TEST_F(LimitsTest, RefusesDeeplyNestedViews) {
   ASSERT_EQ(Query("CREATE VIEW v0 AS SELECT a FROM t"), "OK");
   const auto create_view = [&](int number) {
