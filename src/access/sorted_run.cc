@@ -7,12 +7,13 @@
 
 #include "access/compression.h"
 #include "base/bytes.h"
+#include "base/cluster_version.h"
 #include "base/errors.h"
 
 namespace twinleaf::access {
 namespace {
 
-constexpr uint8_t kBlockFormatVersion = 1;
+constexpr uint8_t kBlockFormatVersion = GetConstantFormatVersion<StoredFormat::kSortedRunBlock>();
 
 using KeyHead = unsigned __int128;
 

@@ -31,6 +31,15 @@ enum class StoredFormat : uint8_t {
   kCopyArchive,
   kLog,
   kWithdrawals,
+  kSortedRunBlock,
+  kCatalogEntry,
+  kBackup,
+  kSequenceAllocator,
+  kRow,
+  kPasswordRecord,
+  kWitnessRecords,
+  kWitnessPositions,
+  kMapCounter,
 };
 
 struct FormatChange {
@@ -47,6 +56,15 @@ inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kCopyArchive, 1, cluster_version::kBaseline},
     {StoredFormat::kLog, 2, cluster_version::kBaseline},
     {StoredFormat::kWithdrawals, 1, cluster_version::kBaseline},
+    {StoredFormat::kSortedRunBlock, 1, cluster_version::kBaseline},
+    {StoredFormat::kCatalogEntry, 4, cluster_version::kBaseline},
+    {StoredFormat::kBackup, 2, cluster_version::kBaseline},
+    {StoredFormat::kSequenceAllocator, 2, cluster_version::kBaseline},
+    {StoredFormat::kRow, 1, cluster_version::kBaseline},
+    {StoredFormat::kPasswordRecord, 1, cluster_version::kBaseline},
+    {StoredFormat::kWitnessRecords, 2, cluster_version::kBaseline},
+    {StoredFormat::kWitnessPositions, 2, cluster_version::kBaseline},
+    {StoredFormat::kMapCounter, 1, cluster_version::kBaseline},
 };
 
 // Returns the version of `format` that a node writes while `active_version` is active.

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "base/status.h"
 
@@ -13,7 +14,7 @@ namespace twinleaf::catalog {
 
 // Version 2 adds collations, and version 3 fields of running schema changes. The differences of
 // version 4 are in migrations/entry_upgrade.cc.
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kCatalogEntry>();
 
 template <typename Message>
 std::string SerializeEntry(Message& message) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "base/cluster_version.h"
 #include "execution/malformed_error.h"
 #include "types/format.h"
 #include "types/key_encoding.h"
@@ -13,7 +14,7 @@
 namespace twinleaf::execution {
 namespace {
 
-constexpr uint8_t kEntryFormatVersion = 1;
+constexpr uint8_t kEntryFormatVersion = GetConstantFormatVersion<StoredFormat::kRow>();
 // Makes the first byte of a key nonzero.
 constexpr uint32_t kStorageIdOffset = uint32_t{1} << 24;
 // As in MySQL's message.

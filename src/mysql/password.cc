@@ -9,11 +9,12 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/cluster_version.h"
 
 namespace twinleaf::mysql {
 namespace {
 
-constexpr uint8_t kRecordVersion = 1;
+constexpr uint8_t kRecordVersion = GetConstantFormatVersion<StoredFormat::kPasswordRecord>();
 constexpr size_t kNonceSize = 20;
 constexpr size_t kSaltSize = 16;
 constexpr size_t kDigestSize = SHA256_DIGEST_LENGTH;

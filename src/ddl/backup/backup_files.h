@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/cluster_version.h"
 #include "base/status.h"
 #include "ddl/backup/manifest.pb.h"
 #include "ddl/context.h"
@@ -15,7 +16,7 @@
 namespace twinleaf::ddl {
 
 // The format version of the files that this release writes.
-inline constexpr uint32_t kBackupFormatVersion = 2;
+inline constexpr uint32_t kBackupFormatVersion = GetConstantFormatVersion<StoredFormat::kBackup>();
 
 // The directory of one backup. Its calls suspend the fiber while a worker thread uses the disk.
 // The manifest is written last, so a backup without one is incomplete.

@@ -4,6 +4,7 @@
 #include <bit>
 #include <chrono>
 
+#include "base/cluster_version.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
 #include "execution/table_codec.h"
@@ -15,7 +16,8 @@ constexpr uint32_t kMaxAllocatorCount = 8;
 constexpr uint64_t kMinStripeSize = 16;
 constexpr uint64_t kMaxStripeSize = uint64_t{1} << 20;
 // Version 1 has no lease count.
-constexpr uint8_t kAllocatorFormatVersion = 2;
+constexpr uint8_t kAllocatorFormatVersion =
+    GetConstantFormatVersion<StoredFormat::kSequenceAllocator>();
 constexpr Duration kAllocatorTimeout = std::chrono::seconds(2);
 
 class SequenceProgram : public access::LoadedProgram {

@@ -5,12 +5,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 
 namespace twinleaf::replication {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kWitnessRecords>();
 constexpr size_t kHeaderSize = 20;
 // The file is synced in pieces, so that a commit never queues behind much more than this.
 constexpr uint64_t kSyncInterval = uint64_t{1} << 20;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/cluster_version.h"
 #include "base/errors.h"
 
 namespace twinleaf::replication {
@@ -12,7 +13,7 @@ namespace {
 
 // A block holds the XXH3-64 of its other bytes, the format version (32 bits), the size of its
 // entries as a varint, the entries, and zeros.
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kWitnessPositions>();
 constexpr size_t kMaxEntriesSize = io::kBlockSize - 14;
 // A turn appends this many bytes of changes.
 constexpr uint64_t kTimeSliceSize = 15 * io::kBlockSize;

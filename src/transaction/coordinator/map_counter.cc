@@ -5,13 +5,14 @@
 
 #include "access/data_session.h"
 #include "base/bytes.h"
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "io/await_callback.h"
 
 namespace twinleaf::transaction {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kMapCounter>();
 constexpr Duration kTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(20);
 
