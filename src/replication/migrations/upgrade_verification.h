@@ -10,7 +10,7 @@
 
 // Release 0.2.0 had no witnesses, so no other node knows the position of a copy that has served
 // alone under it. The map's history can still show that its disk is old. See
-// journal/bugs/open/upgrade-solo-leaf-old-disk.md.
+// journal/design/unverifiable-disks.md.
 namespace twinleaf::replication {
 
 // What a leaf shard has found on its disk at the start of this boot.

@@ -187,6 +187,8 @@ void WitnessReplay::ReadRun(LogPosition position) {
     if (source.summary && source.summary->records.Find(position) != nullptr)
       holder_ids.push_back(id);
   }
+  // Only a malformed summary gives a chain with a record that no witness has.
+  if (holder_ids.empty()) return;
   read_source_id_ = holder_ids[log_->id() % holder_ids.size()];
   context_->witnesses->reader().ReadRun(
       read_source_id_, {log_->id(), log_epoch_}, position,

@@ -131,6 +131,11 @@ class ReadResult final : public access::CallResult {
  private:
   Status JoinChunkParts(Request& request) {
     const size_t size = std::exchange(request.split_chunk_size, 0);
+    constexpr size_t kMaxChunkSize = size_t{4} << 30;
+    if (size > kMaxChunkSize) {
+      return MakeError(errors::kInternal, "a chunk has {} bytes, the limit is {}", size,
+                       kMaxChunkSize);
+    }
     MemoryReservation memory;
     TL_RETURN_IF_ERROR(io::WaitForMemory("Receiving a large row", size * kRowCopyCount, memory));
     std::string chunk = std::move(request.current_chunk);

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "replication/timing.h"
+#include "transaction/protocol/timestamp_validation.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -265,11 +266,13 @@ void Router::HandleMessages(const rpc::Message& message) {
   using Handlers = MessageHandlers<&Router::HandleReply, &Router::HandleResolveReply,
                                    &Router::HandlePing, &Router::HandleDeadlockProbe,
                                    &Router::HandleAcknowledgeCallPart, &Router::HandleOutputPart>;
-  if (!Handlers::DispatchPayload(message.payload, [&](auto handler, const auto& decoded) {
-        (this->*handler)(link, decoded);
-      })) {
-    transport_->CloseLink(message.sender);
-  }
+  bool is_in_range = true;
+  const bool is_valid =
+      Handlers::DispatchPayload(message.payload, [&](auto handler, const auto& decoded) {
+        is_in_range = is_in_range && HasValidTimestamps(decoded);
+        if (is_in_range) (this->*handler)(link, decoded);
+      });
+  if (!is_valid || !is_in_range) transport_->CloseLink(message.sender);
 }
 
 void Router::RecordPosition(const Reply::Partition& partition) {

@@ -713,6 +713,9 @@ void ReadExecutor::WaitForPreparedTransactions(const Snapshot& snapshot) {
 void ReadExecutor::HandleSealSnapshot(Peer& peer, const SealSnapshot& request) {
   const auto entry = peer.snapshots.find(request.snapshot_id);
   if (entry == peer.snapshots.end() || entry->second->is_sealed()) return;
+  if (entry->second->HasRowsAfter(request.timestamp)) [[unlikely]] {
+    return shard_->transport->CloseLink(peer.channel.endpoint());
+  }
   shard_->clock.ObserveTimestamp(request.timestamp);
   if (!request.missing_partitions.empty()) {
     entry->second->RemoveUncertainSets([&](const WriteSet& write_set) {

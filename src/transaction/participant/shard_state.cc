@@ -19,12 +19,16 @@ Operation::Operation(ShardState* shard, Peer& peer, uint64_t request_id)
       request_id_(request_id),
       fencing_token_(peer.GetFencingToken(request_id)),
       start_time_(shard->environment.clock->GetMonotonicTime()) {
-  peer.operations[request_id] = this;
+  // Only a malformed request repeats an id. The end of the link could not cancel the earlier one.
+  if (Operation* earlier = std::exchange(peer.operations[request_id], this)) earlier->Cancel();
 }
 
 Operation::~Operation() {
   shard_->statistics.total_duration += shard_->environment.clock->GetMonotonicTime() - start_time_;
-  if (Peer* peer = FindPeer()) peer->operations.erase(request_id_);
+  Peer* peer = FindPeer();
+  if (peer == nullptr) return;
+  const auto entry = peer->operations.find(request_id_);
+  if (entry != peer->operations.end() && entry->second == this) peer->operations.erase(entry);
 }
 
 Peer* Operation::FindPeer() const { return shard_->FindPeer(peer_id_); }

@@ -1,8 +1,11 @@
 #include "tests/simulation/harness/message_corruption.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <functional>
 #include <map>
 #include <random>
 #include <string>
@@ -108,6 +111,16 @@ void RunEpisodes(SimulatedCluster& cluster, int episode_count) {
   cluster.fabric().SetSendFilter(nullptr);
 }
 
+bool IsUnexpectedExit(const std::string& violation) {
+  // A well-formed message can claim another history of the map, or carry false stored data. No
+  // receiver can tell, and nodes stop on purpose for both. See journal/design/abort-audit.md.
+  constexpr const char* kDeliberateCauses[] = {"lacks schema or account changes", " is malformed",
+                                               "but not its database"};
+  const auto mentions = [&](const char* text) { return absl::StrContains(violation, text); };
+  return (mentions(" terminated: ") || mentions(" does not start: ")) &&
+         std::ranges::none_of(kDeliberateCauses, mentions);
+}
+
 }  // namespace
 
 RunResult RunWithCorruptMessages(RunOptions options) {
@@ -117,10 +130,7 @@ RunResult RunWithCorruptMessages(RunOptions options) {
     return MakeErrorFromText(errors::kInterrupted, kEndOfRun);
   };
   RunResult result = RunRandomizedFaults(options);
-  std::erase_if(result.violations, [](const std::string& violation) {
-    return violation.find(" terminated: ") == std::string::npos &&
-           violation.find(" does not start: ") == std::string::npos;
-  });
+  std::erase_if(result.violations, std::not_fn(IsUnexpectedExit));
   return result;
 }
 

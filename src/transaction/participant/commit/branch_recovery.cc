@@ -39,6 +39,7 @@ void RestoreLocks(Branch& branch, const PreparedValue& value) {
 // Returns false if the rows cannot be read.
 bool RecoverBranch(ShardState& shard, const std::shared_ptr<Partition>& partition, TransactionId id,
                    const PreparedValue& value) {
+  if (value.timestamp <= partition->limits().closed_timestamp()) return false;
   const storage::Metadata& metadata = partition->metadata();
   const uint64_t part_count =
       FindMetadata<StagedValue>(metadata, MetadataKey(MetadataKind::kStaged, id))
@@ -77,7 +78,13 @@ bool RecoverBranch(ShardState& shard, const std::shared_ptr<Partition>& partitio
 
 bool RecoverBranches(ShardState& shard, BranchFinalizer& finalizer,
                      const std::shared_ptr<Partition>& partition) {
+  // Far more than the largest branch has. A malformed count must not size an allocation.
+  constexpr uint64_t kMaxPartCount = uint64_t{1} << 22;
   bool is_readable = true;
+  VisitMetadata<TransactionId, StagedValue>(partition->metadata(), MetadataKind::kStaged,
+                                            [&](TransactionId, const StagedValue& staged) {
+                                              is_readable &= staged.part_count <= kMaxPartCount;
+                                            });
   VisitMetadata<TransactionId, PreparedValue>(
       partition->metadata(), MetadataKind::kPrepared,
       [&](TransactionId id, const PreparedValue& value) {

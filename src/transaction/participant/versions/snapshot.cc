@@ -61,19 +61,24 @@ void Snapshot::RemoveUncertainSets(absl::FunctionRef<bool(const WriteSet&)> is_c
   }
 }
 
+bool Snapshot::HasRowsAfter(Timestamp timestamp) const {
+  return std::ranges::any_of(partitions_, [timestamp](const auto& entry) {
+    const PinnedPartition& pinned = entry.second;
+    // The inherited ceiling only bounds the timestamps of the rows.
+    return pinned.max_applied_timestamp >
+           std::max(timestamp, pinned.partition->limits().inherited_ceiling());
+  });
+}
+
 void Snapshot::Seal(Visibility visibility, bool is_partial) {
   TL_CHECK(!is_sealed_);
+  TL_CHECK(visibility.kind != Visibility::Kind::kSnapshot || !HasRowsAfter(visibility.timestamp),
+           "a partition has rows above the snapshot's timestamp {}", visibility.timestamp);
   Unsubscribe();
   is_sealed_ = true;
   visibility_ = visibility;
   for (auto& [id, pinned] : partitions_) {
     pinned.sealed_minimum_versions = pinned.partition->schema_versions().minimum_versions();
-    // The pinned rows cannot be hidden. The inherited ceiling only bounds their timestamps.
-    TL_CHECK(visibility.kind != Visibility::Kind::kSnapshot ||
-                 pinned.max_applied_timestamp <=
-                     std::max(visibility.timestamp, pinned.partition->limits().inherited_ceiling()),
-             "partition {} has rows of timestamp {}, above the snapshot's {}", id,
-             pinned.max_applied_timestamp, visibility.timestamp);
     // Both lists are in the same order.
     auto next_uncertain = pinned.uncertain_sets.begin();
     for (const auto& write_set : pinned.write_sets) {

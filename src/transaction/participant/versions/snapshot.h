@@ -52,6 +52,10 @@ class Snapshot {
   // above its timestamp.
   void RemoveUncertainSets(absl::FunctionRef<bool(const WriteSet&)> is_certain);
 
+  // Returns whether a pinned partition has rows that were committed after `timestamp`. Those cannot
+  // be hidden from a reader of Visibility::Kind::kSnapshot.
+  bool HasRowsAfter(Timestamp timestamp) const;
+
   // Fixes what readers see. For Visibility::Kind::kSnapshot, the shard's clock must have reached
   // the timestamp; `is_partial` says that other shards' clocks may be beyond it.
   void Seal(Visibility visibility, bool is_partial = false);
