@@ -35,10 +35,34 @@ can end had never been listed.
 The other assertions state invariants of locks, branches, logs and page trees, and were not traced one by one; the
 simulator tests them. Of about 700,000 random frames after a valid hello, one ended a node: a well-formed resolution
 message, after which the timestamp 2^64 - 1 failed an assertion of a leaf. A leaf now closes the link if a clock, read
-or commit timestamp exceeds 2^63 - 1 (`FailureTest.LeafRejectsAnOutOfRangeCommitTimestamp`). By reading, a commit
-timestamp below that of the prepare still fails an assertion, and no test shows it. No node sends one, and such a peer
-controls the cluster anyway.
+or commit timestamp exceeds 2^63 - 1 (`FailureTest.LeafRejectsAnOutOfRangeCommitTimestamp`).
 
 ThreadSanitizer reported one race, twice: a read of a set of strings by threads that RocksDB starts while it opens a
 database. That code is not instrumented, so it is probably the unseen guard of a static variable. There was none in
 Twinleaf's code. The later changes of the thread pool have not run under it.
+
+## Malformed messages of other nodes
+
+Random frames rarely pass a decoder, and almost never name a live session, snapshot or transaction. So
+`twinleaf-simulate --sql --corrupt-messages` changes real messages instead: it truncates a payload or changes one field, and
+gives the frame a valid checksum. Each seed selects a quarter of the services, and changes rare kinds of messages about as often
+as frequent ones. The first 300 seeds ended a node 86 times, against once in 700,000 random frames.
+
+| Malformed part | Effect | Now |
+|---|---|---|
+| The batch or epoch of a replicated record | The replica logged it and exited | The replica closes the session before it logs the record |
+| A partition of a map delta | An assertion of the primary | `ValidateMap()` rejects the delta, and the node fetches the whole map |
+| A table, view or database in a catalog change or delta | Aggregators exited | The master refuses the change, and an aggregator ignores the delta |
+| The timestamp of a commit, of a snapshot's seal or of a reply | Assertions | The link is closed |
+| A repeated request id | Use of a freed connection | The earlier request is cancelled |
+| The size of a split result chunk | An exception from `reserve()` | The statement fails |
+| A witness's list of its records | A division by zero | The replay waits |
+| The timestamp or part count in a replicated prepare | An assertion or an unbounded allocation at the promotion | The partition does not start, as with other unreadable prepares |
+
+Turning assertions into link failures was rejected: a handler has often changed state by then, and the assertions also find real
+bugs. The checks are at the boundary, before any change.
+
+**What remains** is a well-formed message with false contents, which no receiver can recognize: other bytes in a row, in a bulk
+load's block, in an account or in a database's name, or a map of another history. Such a message can damage data. A node that later finds the damage
+or the second history exits with an error, as it does for a damaged disk. Twinleaf does not tolerate Byzantine nodes; the
+cluster's secret keeps other senders out.

@@ -1,4 +1,4 @@
-# An only copy of 0.2.0 served from an old disk
+# Only copies of 0.2.0, whose disks cannot be verified
 
 **Found by** the independent model-run test of backup, restore and operator commands.
 
@@ -29,6 +29,18 @@ files in both runs, and the second is the plain upgrade. The partner's own map a
 do not help either: a block snapshot keeps them, and moving a current directory changes them. Stopping the aggregators
 first avoids the case, because no write can then follow the first leaf's stop.
 
+**So no fix is possible,** and the missing writes are on no disk. The options for that case were:
+
+| Option | Result |
+|---|---|
+| Refuse service until `FORCE` | Every upgrade that stopped the leaves first would need `FORCE` and its repair for each pair. That was the first fix, and was withdrawn |
+| Serve silently | Release 0.3.0 did. An operator who restored an image gets no hint |
+| Serve, and report it | Chosen |
+
+When such a copy returns to service, the master adds the event `disk_not_verified` and logs it. The event names the leaf and the
+partitions, and says which writes can be missing. It also appears if the disk is current, because no node can tell. An upgrade
+that stops the aggregators first has no only copies, and so no event. Copies of 0.3.0 have witnesses, and never get the event.
+
 **Test.** `UpgradeVerificationTest`, `test_unwitnessed_disk_from_before_a_failover_serves_only_with_force` and
-`test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed`. The last case is the expected
-failure `test_old_disk_from_before_witnesses_existed_loses_no_row`.
+`test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed`. The last case is
+`test_only_copy_from_before_witnesses_existed_is_reported_as_not_verified`.
