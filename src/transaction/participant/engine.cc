@@ -10,6 +10,7 @@
 #include "transaction/participant/forwarded_writes.h"
 #include "transaction/participant/locks/deadlock_detector.h"
 #include "transaction/participant/schema_barrier.h"
+#include "transaction/protocol/timestamp_validation.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -24,18 +25,6 @@ constexpr int kPeerTimeoutTickCount = CountTicks(1500ms);
 constexpr Duration kSpaceCheckPeriod = 1s;
 constexpr uint64_t kMinSpareDiskSize = uint64_t{1} << 30;
 constexpr int kProgressTickCount = CountTicks(5s);
-
-// Returns whether the timestamps of `message` that can raise the shard's clock are far enough from
-// overflow. No wall clock exceeds kMaxTimestamp.
-template <typename Message>
-bool HasValidTimestamps(const Message& message) {
-  Timestamp timestamp = 0;
-  if constexpr (requires { message.clock; }) timestamp = message.clock;
-  if constexpr (requires { message.timestamp; }) timestamp = std::max(timestamp, message.timestamp);
-  if constexpr (requires { message.read_timestamp; })
-    timestamp = std::max(timestamp, message.read_timestamp);
-  return timestamp <= kMaxTimestamp;
-}
 
 }  // namespace
 

@@ -4,12 +4,19 @@
 #include "transaction/log/metadata.h"
 
 namespace twinleaf::transaction {
+namespace {
 
+Timestamp ReadTimestamp(const storage::Metadata& metadata, MetadataKind kind) {
+  return FindMetadata<Timestamp>(metadata, MetadataKey(kind)).value_or(0);
+}
+
+}  // namespace
+
+// Only a malformed record stores a closed timestamp above the ceiling.
 TimestampLimits::TimestampLimits(const storage::Metadata& metadata)
-    : inherited_ceiling_(
-          FindMetadata<Timestamp>(metadata, MetadataKey(MetadataKind::kCeiling)).value_or(0)),
-      closed_timestamp_(
-          FindMetadata<Timestamp>(metadata, MetadataKey(MetadataKind::kClosed)).value_or(0)) {}
+    : inherited_ceiling_(std::max(ReadTimestamp(metadata, MetadataKind::kCeiling),
+                                  ReadTimestamp(metadata, MetadataKind::kClosed))),
+      closed_timestamp_(ReadTimestamp(metadata, MetadataKind::kClosed)) {}
 
 void TimestampLimits::AddRecord(const Record& record, Lsn lsn) {
   if (record.timestamp == 0) return;
