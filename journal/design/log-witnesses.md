@@ -39,7 +39,12 @@ unthrottled for 6 s, and then one client made 1,000 inserts. The runs alternated
 | Aggregator CPU time for each statement, µs | 74.5; 71.8; 66.0 | 77.1; 71.6; 66.9 |
 | Statements/s | 11,900; 18,800; 15,300 | 17,900; 18,400; 13,400 |
 
-The latency fell by 26 to 30%. The CPU times and the throughput differ by less than the noise.
+The latency fell by 26 to 30%. The CPU times and the throughput differ by less than the noise. In a profile of
+the solo leaf, the functions of the witness path took about 1.3% of the samples.
+
+`bench.comparison` with one leaf down gave 180, 186, 186 and 177 thousand statements/s for 7ac74d8, and 174, 188, 168 and
+172 for 739f477, which added the witness log. That commit also has the new record headers and log retention. Without the
+witness log, bd853aa gave 190, 186 and 170 against 210, 197 and 176. So these runs show no separate cost of the witness log.
 
 **Ten minutes alone.** Three aggregators and four leaves ran the marketplace at 3,000 statements/s. One leaf was killed.
 After 600 s and 1.8 million statements, its partner was killed and erased, and the first leaf was started. Each witness
@@ -64,6 +69,9 @@ full witnesses did not finish in 40 s. All 16 removals of a safeguard give a vio
   waits 10 s for a leaf whose partner has restarted too. It now waits 3 s if that leaf has a witness log.
 - The first version of the model set "a stale disk was used" when stale disks were switched off, which disabled the
   assertion that an intact leaf can restart. Two removals that gave no violation showed it.
+- The simulator's fault `old-disk-only-copy` ended by restoring the leaf's original disk. After a recovery, that disk is
+  stale too, and with witnesses that had filled up meanwhile the leaf rightly refused (seed 2061). The fault now restores
+  the disk only while a partition still needs it.
 
 ## Limits
 

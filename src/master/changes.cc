@@ -269,6 +269,17 @@ std::optional<EventText> FindReportedEvent(NodeId requester_id,
       partition.refusal() == change.refusal()) {
     return EventText("service_refused", DescribeRefusal(change.refusal()));
   }
+  // The failure of a leaf has an event of its own.
+  if (const topology::Copy* copy = FindCopy(partition, change.node_id());
+      change.kind() == topology::PartitionChange::DROP_COPY && copy != nullptr &&
+      !copy->in_sync() && !MakeLeafLookup(state)(change.node_id()).is_down) {
+    return EventText(
+        "replica_dropped",
+        change.node_id() == requester_id
+            ? "this leaf's copy is stale or damaged, and is out of sync until it has caught up"
+            : "the replica has blocked this leaf's commits, and is out of sync until it has caught "
+              "up");
+  }
   if (change.kind() == topology::PartitionChange::CONFIRM_CANDIDATE &&
       partition.primary_node_id() == requester_id) {
     return EventText("recovered_from_witnesses",

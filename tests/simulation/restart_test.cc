@@ -284,6 +284,20 @@ TEST_F(FullWitnessRestartTest, OldDiskAndItsDroppedPartnerDoNotServeByTheirOldMa
   ExpectRefusal(Partition::OLD_DISK);
 }
 
+TEST_F(RestartTest, EventReportsOnlyTheDropOfACopyWhoseLeafIsUp) {
+  StartPair();
+  const Image image = leaf_->disk().CaptureImage();
+  for (int round = 0; round < 4; ++round) WriteEveryPartition();
+  CutAllPower();
+  leaf_->disk().RestoreImage(image);
+  StartAllExcept(nullptr);
+  ExpectHealthy();
+  const auto event_count = CountEvents("replica_dropped");
+  EXPECT_GT(event_count, 0);
+  DropPartner();
+  EXPECT_EQ(CountEvents("replica_dropped"), event_count);
+}
+
 TEST_F(RestartTest, PairRestartsWithoutAMaster) {
   StartPair();
   SetElectionManual(true);

@@ -333,7 +333,10 @@ void FaultInjector::RestoreOldDiskAfterLossOfPair() {
 void FaultInjector::RestoreOldDiskOfOnlyCopy() {
   SimulatedNode& leaf = DrawNode(cluster_->leaves());
   SimulatedNode* partner = cluster_->FindPartner(leaf);
-  if (partner == nullptr) return;
+  // If the witnesses became full after some partitions had recovered, both disks would be stale.
+  const uint64_t log_limit = cluster_->options().witness_log_limit;
+  if (partner == nullptr || (log_limit != 0 && log_limit < replication::kDefaultWitnessLogLimit))
+    return;
   partner->Kill();
   cluster_->RunFor(seconds(1));
   const SimulatedDisk::Image old_image =
@@ -341,12 +344,18 @@ void FaultInjector::RestoreOldDiskOfOnlyCopy() {
   const Status status = WriteEveryPartition();
   RestartLater(*partner);
   if (!status.ok()) return;
+  const BootId boot_id = leaf.boot_id();
   leaf.Kill();
   SimulatedDisk::Image current_image = leaf.disk().CaptureImage();
   leaf.disk().RestoreImage(old_image);
   cluster_->StartNode(leaf);
   DisturbAggregators();
-  EndLater([&leaf, current_image = std::move(current_image)] {
+  EndLater([this, &leaf, boot_id, current_image = std::move(current_image)] {
+    const auto needs_current_disk = [&](const topology::Partition& partition) {
+      const topology::Copy* copy = FindCopy(partition, leaf.id());
+      return copy != nullptr && copy->in_sync() && copy->boot_id() == boot_id;
+    };
+    if (std::ranges::none_of(cluster_->GetMap().state().partitions(), needs_current_disk)) return;
     leaf.Kill();
     leaf.disk().RestoreImage(current_image);
     leaf.Start().IgnoreError();

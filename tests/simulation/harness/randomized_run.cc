@@ -68,7 +68,7 @@ ClusterOptions DrawClusterOptions(uint64_t seed) {
   if (random() % 2 == 0) options.engine.max_inline_step_count = 12;
   options.engine.increment_training_count = 0;
   options.engine.scan_parallelism = 1 + random() % 2;
-  if (random() % 4 == 0) options.witness_log_limit = random() % 50'000;
+  if (random() % 4 == 0) options.witness_log_limit = random() % 3 * 15'000;
   return options;
 }
 
