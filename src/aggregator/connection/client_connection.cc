@@ -433,6 +433,7 @@ Status ClientConnection::RunStatement(ResultWriter& result, const std::string_vi
        HasErrorCode(status, errors::kRetryable))) [[unlikely]] {
     if (Status loss = session.table_locks().CheckValidity(); !loss.ok()) status = std::move(loss);
   }
+  if (!abort_reason_.ok() && HasErrorCode(status, errors::kInterrupted)) status = abort_reason_;
   if (session.uses_reserve()) status = ReleaseReserve(std::move(status));
   session.EndStatement(status, result);
   result.state_changes = session.TakeStateChanges();

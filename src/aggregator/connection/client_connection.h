@@ -28,8 +28,9 @@ class ClientConnection final : private ClientChannel::Handler {
 
   void Interrupt();
   void Close() { channel_.Close(); }
-  // Like Close(), and an idle client gets `reason`.
+  // Like Close(), and an idle client or an interrupted statement gets `reason`.
   void Abort(const Status& reason) {
+    abort_reason_ = reason;
     channel_.is_in_exchange() ? channel_.Close() : channel_.CloseWithError(reason);
   }
 
@@ -107,6 +108,7 @@ class ClientConnection final : private ClientChannel::Handler {
   // Set while the exchange waits for a fiber. A queued task whose token has expired does nothing.
   std::shared_ptr<const bool> queue_token_;
   Task destroy_;
+  Status abort_reason_;
   ClientChannel channel_;
   std::string nonce_;
   uint32_t id_;

@@ -122,6 +122,19 @@ TEST_F(LockTablesFaultTest, EndsWithinTwoSecondsOfSilenceAndThenFailsEveryStatem
   }
 }
 
+TEST_F(LockTablesFaultTest, AStatementThatALostLockInterruptsGetsTheReason) {
+  for (const char* lock : {"LOCK TABLES t READ", "DO GET_LOCK('name', 1)"}) {
+    Start();
+    Execute(lock);
+    client_->SendQuery("DO SLEEP(30)");
+    cluster_->RunFor(100ms);
+    GetHolderNode().SetPaused(true);
+    cluster_->RunFor(5s);
+    GetHolderNode().SetPaused(false);
+    EXPECT_THAT(client_->ReadAnswer(), IsError(1152)) << lock;
+  }
+}
+
 TEST_F(LockTablesFaultTest, APartitionedAggregatorGrantsNoLock) {
   Start();
   for (const SimulatedNode& node : cluster_->nodes()) {
