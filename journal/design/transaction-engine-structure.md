@@ -34,3 +34,7 @@ the coordinator, the engine, the RPC layer and the simulator, and no SQL or real
 
 The record headers cost about 600 instructions each. The tuning inlined one-byte varints, kept short strings and OK statuses
 in the encoder's stack buffer, and replaced a byte loop in `MetadataKey`.
+
+On real processes, 0.3.0 and this release ran the marketplace side by side at 20,000 statements/s for 20 s, once, on a busy
+machine. They took 99,346 and 100,052 CPU samples, a difference of 0.7% for all changes of the release. User time rose by 4%,
+and encoding the headers took 0.13% of the samples.

@@ -35,6 +35,9 @@ yet; a change stream can set `idle_close_period`. With the last, recovery would 
 any idle partition. A close record raises the ceiling to exactly its timestamp: no read follows it, so a lead would only
 delay failovers of idle partitions.
 
+In one run of 20 s, an idle cluster of 3 aggregators and 40 leaves used 302 ms of CPU time a second and wrote 2.1 MiB/s, against
+287 ms and 1.5 MiB/s for 0.3.0. That includes the other changes of the release.
+
 The engine asserts that no change is appended at or below the closed timestamp, so every simulated run checks the promise.
 
 ## Timestamps

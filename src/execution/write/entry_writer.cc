@@ -9,6 +9,7 @@
 #include <set>
 #include <utility>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
@@ -139,9 +140,10 @@ Status Constraint::MakeViolationError(std::string_view entry_value) const {
   if (unique_index == nullptr) return MakeMalformedError("rejection of a mutation");
   Row row;
   TL_RETURN_IF_ERROR(unique_index->DecodeValue(entry_value, &row));
-  return MakeErrorFromText(
-      has_generated_value ? errors::kGeneratedValueExists : errors::kDuplicateEntry,
-      unique_index->FormatDuplicateMessage(row));
+  const std::string message = unique_index->FormatDuplicateMessage(row);
+  return has_generated_value
+             ? MakeRetryError(access::RetryReason::kGeneratedValueExists, "{}", message)
+             : MakeErrorFromText(errors::kDuplicateEntry, message);
 }
 
 Status LocalEntryWriter::Apply(PartitionId /*partition*/, const Mutation& mutation,
