@@ -49,6 +49,9 @@ and loses its lock when the pair returns after such a write.
 - The first draft extended a holder's right to write from the arrival of a renewal. A delayed renewal would then admit the delayed
   write behind it. The deadline now counts from a reply of the leaf that the renewal names.
 - Table id 0 stands for the versions of views in programs, and resource 0 for all tables. The fence has to skip it.
+- A leaf that enforced a lock never drained again. If the requester paused for just under the lease, an aggregator on the leaf's list could
+  forget the lock and begin a transaction first. Random seeds did not find that; rereading the code did. A leaf now drains again when a thread
+  leaves an expired list, and counts commits as writes in its report.
 - The leaf at first forgot a writer whose link had closed. No test noticed, so the scenario now kills the writer before the network heals.
 
 ## Evidence

@@ -17,6 +17,8 @@ constexpr Duration kMaxPollPeriod = 50ms;
 // A transaction that the waiting lock blocks may have row locks that a draining one needs. So each
 // attempt ends after a time, which doubles in order to outlast slow transactions.
 constexpr Duration kFirstAttemptDuration = 1s;
+// An evaluation visits every partition, so the replies to one renewal share it.
+constexpr Duration kRenewalEvaluationDelay = 20ms;
 constexpr Duration kShortfallTimeout = 3s;
 // TCP's backoff would keep a link silent long after a network partition has ended.
 constexpr Duration kLinkTimeout = 3s;
@@ -48,6 +50,7 @@ ClusterLock::~ClusterLock() {
 }
 
 void ClusterLock::StartConfirmation() {
+  if (failure_.ok()) evaluation_timer_.Cancel();
   is_confirmed_ = false;
   confirmation_start_time_ = service_->GetTime();
   round_period_ = kMinPollPeriod;
@@ -159,7 +162,8 @@ void ClusterLock::StartNextAttempt() {
 
 void ClusterLock::ScheduleEvaluation() {
   if (evaluation_timer_.is_pending()) return;
-  evaluation_timer_.Start(Duration::zero(), [this] { Evaluate(); });
+  evaluation_timer_.Start(is_confirmed_ ? kRenewalEvaluationDelay : Duration::zero(),
+                          [this] { Evaluate(); });
 }
 
 void ClusterLock::Evaluate() {

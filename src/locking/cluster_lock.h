@@ -57,7 +57,7 @@ class ClusterLock {
   // Withdraws all enforcement, which lets preceding locks and blocked transactions go on.
   void StartNextAttempt();
 
-  // Runs Evaluate() once for all replies of a loop iteration.
+  // Runs Evaluate() once for the replies that arrive together.
   void ScheduleEvaluation();
   void Evaluate();
   void AdvanceAcquisition(MonotonicTime now);

@@ -299,11 +299,13 @@ void Engine::HandleStageWrites(Peer& peer, const StageWrites& message) {
 
 void Engine::HandleCommitOnePhase(Peer& peer, const CommitOnePhase& message) {
   CountRequest(peer);
+  peer.last_write_time = iteration_start_time_;
   commits_.HandleCommitOnePhase(peer, message);
 }
 
 void Engine::HandlePrepare(Peer& peer, const Prepare& message) {
   CountRequest(peer);
+  peer.last_write_time = iteration_start_time_;
   commits_.HandlePrepare(peer, message);
 }
 

@@ -75,6 +75,7 @@ const std::shared_ptr<Partition>& ShardState::FindServingPartition(PartitionEpoc
 }
 
 void ShardState::SendReply(Peer& peer, Reply& reply) const {
+  if (reply.has_writes) peer.last_write_time = std::max(peer.last_write_time, last_commit_time);
   if (reply.timestamp == 0) reply.timestamp = clock.latest();
   reply.request_limit = load_monitor.request_limit();
   // A request that waits for a lock is no load, and must not use up its coordinator's limit.

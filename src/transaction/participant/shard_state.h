@@ -56,7 +56,8 @@ struct Peer {
   Timestamp answered_clock_query = 0;
   // A snapshot has waited for such an answer in vain, so the next ones do not.
   bool is_clock_overdue = false;
-  std::optional<MonotonicTime> last_write_time;  // When its latest write program started.
+  // When it last started a write or a commit, or had a write committed.
+  std::optional<MonotonicTime> last_write_time;
   int lock_waiter_count = 0;
   int silent_tick_count = 0;
   int progress_tick_count = 0;    // Since the last Operation::ReportProgress().
@@ -189,6 +190,7 @@ struct ShardState : EngineDependencies {
   WriteThrottle write_throttle{environment.clock};
   RefusalLog refusals;
   RequestStatistics statistics;
+  std::optional<MonotonicTime> last_commit_time;  // Of a record of any primary.
   // Since when the map says that this leaf is stopping.
   std::optional<MonotonicTime> stop_time;
 

@@ -85,6 +85,14 @@ std::optional<locking::LockReply> TableLockFence::HandleRequest(
   const auto [found, is_new] =
       holders_.try_emplace(id, Holder{message.sender, message.sender_boot_id});
   Holder& holder = found->second;
+  // A thread that the holder removes from an expired list can have begun a transaction.
+  if (const auto* known = registry_.FindEntry(id);
+      known != nullptr && now >= holder.write_deadline &&
+      request.send_time() > known->request.send_time() &&
+      !std::ranges::includes(request.enforcing_thread_ids(),
+                             known->request.enforcing_thread_ids())) {
+    registry_.Remove(id);
+  }
   // The request can have been delayed, but it was sent after the reply that it names.
   if (request.last_reply_boot_id() == shard_->transport->GetBootId()) {
     holder.write_deadline = std::min(now, locking::DecodeTime(request.last_reply_time())) +
@@ -138,13 +146,13 @@ locking::WriteReport TableLockFence::MakeWriteReport() const {
   const MonotonicTime now = GetTime();
   locking::WriteReport report;
   report.set_uptime_nanoseconds((now - start_time_).count());
-  if (!shard_->options.safeguards.reports_unfenced_writes || last_commit_time_ == start_time_) {
+  if (!shard_->options.safeguards.reports_unfenced_writes || !shard_->last_commit_time) {
     return report;
   }
   const auto add_writer = [&](uint64_t coordinator_id, MonotonicTime write_time) {
     locking::WriteReport::Writer& writer = *report.add_writers();
     writer.set_thread_id(coordinator_id);
-    writer.set_idle_nanoseconds((now - std::min(write_time, last_commit_time_)).count());
+    writer.set_idle_nanoseconds((now - std::min(write_time, *shard_->last_commit_time)).count());
   };
   for (const auto& [id, write_time] : former_write_times_) add_writer(id, write_time);
   for (const auto& [id, peer] : shard_->peers) {

@@ -28,7 +28,7 @@ class TableLockFence {
 
   // Call the first when records of a primary have been committed, and the second before `peer` is
   // destroyed.
-  void NoteCommit() { last_commit_time_ = GetTime(); }
+  void NoteCommit() { shard_->last_commit_time = GetTime(); }
   void HandlePeerLost(const Peer& peer);
 
  private:
@@ -57,7 +57,6 @@ class TableLockFence {
 
   ShardState* shard_;
   const MonotonicTime start_time_ = GetTime();
-  MonotonicTime last_commit_time_ = start_time_;
   locking::LockRegistry registry_;
   // The holder of a write lock stays after the expiry, until it confirms that it sends no more.
   std::map<locking::LockId, Holder> holders_;

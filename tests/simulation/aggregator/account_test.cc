@@ -1,6 +1,7 @@
 #include <array>
 #include <map>
 
+#include "aggregator/accounts/accounts.h"
 #include "tests/simulation/aggregator/server_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -238,6 +239,20 @@ TEST_F(AccountTest, PartitionedAggregatorGivesADroppedAccountNoPrivilege) {
   EXPECT_THAT(owner->Query("SHOW AGGREGATORS"), testing::HasSubstr("aggregator-0"));
   EXPECT_THAT(owner->Query("SHOW PROCESSLIST"), testing::Not(testing::HasSubstr("root")));
   EXPECT_THAT(owner->Query("KILL " + connection_id), IsError(1095));
+}
+
+TEST(AccountUpgradeTest, AllPrivilegesOfAnOlderFormatIncludeReload) {
+  constexpr Privileges kFormerAll = privilege::kAll & ~privilege::kReload;
+  for (const auto& [version, stored, expected] : {std::tuple(3, kFormerAll, privilege::kAll),
+                                                  {3, privilege::kSuper, privilege::kSuper},
+                                                  {4, kFormerAll, kFormerAll}}) {
+    Account account;
+    account.set_format_version(version);
+    account.add_grants()->set_privileges(stored);
+    topology::CatalogState state;
+    (*state.mutable_entries())[MakeAccountKey("root", "%")] = account.SerializeAsString();
+    EXPECT_EQ(AccountDirectory::Decode(state)->Find("root", "%")->grants(0).privileges(), expected);
+  }
 }
 
 TEST_F(AccountTest, NoStatementRevealsWhetherAnInvisibleObjectExists) {

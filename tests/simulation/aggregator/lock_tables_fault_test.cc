@@ -175,6 +175,31 @@ TEST_F(LockTablesFaultTest, WaitsForTheOpenTransactionOfAnUnreachableAggregator)
   }
 }
 
+TEST_F(LockTablesFaultTest, WaitsForATransactionThatBeganWhileTheRequesterWasPaused) {
+  Start();
+  // This keeps the lock from being granted after most leaves have begun to enforce it.
+  const auto blocker = Connect(2);
+  blocker->Query("BEGIN");
+  ASSERT_EQ(blocker->Query("SELECT n FROM t WHERE id = 1 FOR UPDATE"), "0");
+  SeparateFromHolder(cluster_->GetAggregator(2));
+  client_->SendQuery("LOCK TABLES t READ");
+  client_->SendQuery("SELECT SUM(n) INTO @first FROM t");
+  cluster_->RunFor(9s);
+  // The writer's lease expires before those of the leaves, which still take it for enforcing.
+  SeparateFromHolder(GetWriterNode());
+  cluster_->RunFor(400ms);
+  GetHolderNode().SetPaused(true);
+  writer_->Query("BEGIN");
+  ASSERT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+  GetHolderNode().SetPaused(false);
+  ASSERT_EQ(blocker->Query("ROLLBACK"), "OK");
+  cluster_->RunFor(2s);
+  ASSERT_EQ(writer_->Query("COMMIT"), "OK");
+  ASSERT_EQ(client_->ReadAnswer(), "OK");
+  ASSERT_EQ(client_->ReadAnswer(), "OK 1");
+  EXPECT_EQ(Query("SELECT SUM(n) <> @first FROM t"), "0");
+}
+
 TEST_F(LockTablesFaultTest, LeavesRefuseTheDelayedWriteOfAFormerHolder) {
   for (const bool is_safe : {true, false}) {
     Start({.fences_expired_lock_holders = is_safe});
