@@ -23,18 +23,25 @@ from pathlib import Path
 from tests.cluster.harness import BUILD_DIRECTORY, Marketplace
 from tests.faults.experiment import Experiment, Result, map_keys_to_partitions, read_final_state
 from tests.faults.fault_cluster import FaultCluster
+from tests.faults.force_scenarios import FORCE_SCENARIOS
 from tests.faults.history import FinalState, Violation
 from tests.faults.network import Network
 from tests.faults.scenarios import ROOT_SCENARIOS, SCENARIOS, STATEMENT_SCENARIOS
 
-ALL_SCENARIOS = SCENARIOS | ROOT_SCENARIOS | STATEMENT_SCENARIOS
+DEFAULT_SCENARIOS = SCENARIOS | ROOT_SCENARIOS | STATEMENT_SCENARIOS
+ALL_SCENARIOS = DEFAULT_SCENARIOS | FORCE_SCENARIOS
 KEYS_PER_PARTITION = 4
 MINIMUM_KEY_COUNT = 512
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tests.faults", description=__doc__)
-    parser.add_argument("scenarios", nargs="*", help=f"default: all of {', '.join(ALL_SCENARIOS)}")
+    parser.add_argument(
+        "scenarios",
+        nargs="*",
+        help=f"default: all of {', '.join(DEFAULT_SCENARIOS)}."
+        f" These lose writes, and so imply --rate=0: {', '.join(FORCE_SCENARIOS)}",
+    )
     parser.add_argument("--aggregators", type=int, default=40)
     parser.add_argument("--leaves", type=int, default=200)
     parser.add_argument("--threads", type=int, default=1, help="of each node")
@@ -46,7 +53,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--json", type=Path, help="also write the results to this file")
     parser.add_argument("--keep", action="store_true", help="keep all histories and logs")
     arguments = parser.parse_args()
-    arguments.scenarios = arguments.scenarios or list(ALL_SCENARIOS)
+    arguments.scenarios = arguments.scenarios or list(DEFAULT_SCENARIOS)
+    if FORCE_SCENARIOS.keys() & arguments.scenarios:
+        arguments.rate = 0
     if unknown := set(arguments.scenarios) - set(ALL_SCENARIOS):
         parser.error(f"unknown scenarios: {', '.join(sorted(unknown))}")
     if os.geteuid() != 0 and (names := set(arguments.scenarios) & set(ROOT_SCENARIOS)):

@@ -54,6 +54,7 @@ def run_scenarios(scenarios, output_directory):
             marks=needs_root,
         ),
         pytest.param(["leaf-old-disk-forced"], id="force", marks=needs_root),
+        pytest.param(["force-split-commit", "force-revived-commit"], id="forced-transactions"),
         pytest.param(
             [
                 "leaf-old-disk",

@@ -68,6 +68,13 @@ StatusOr<Reply> AskPrimaries(RecoveryClient& client, Request::Kind kind, Partiti
     merged.set_clock(std::max(merged.clock(), reply.clock()));
     merged.mutable_partitions()->MergeFrom(reply.partitions());
   }
+  const auto is_expected = [&entries](const PartitionEntry& entry) {
+    return entries.erase(entry.id()) != 0;
+  };
+  if (!std::ranges::all_of(merged.partitions(), is_expected) || !entries.empty() ||
+      merged.clock() > kMaxTimestamp) {
+    return MakeError(errors::kRetryable, "a leaf has sent a malformed answer to the recovery");
+  }
   return merged;
 }
 

@@ -115,6 +115,42 @@ TEST_F(ForcedTransactionTest, CommitRecordInARetainedLogCommitsTheForcedBranch) 
   EXPECT_EQ(Query("SELECT DISTINCT kind FROM information_schema.data_loss"), "lost_writes");
 }
 
+// Only the anchor knows the participants of so wide a transaction, and its branches are staged.
+TEST_F(ForcedTransactionTest, WideStagedTransactionIsWholeOrAbsentOrReportedAsCut) {
+  std::set<std::string> sums;
+  for (Duration delay = 0ms; !sums.contains("1000"); delay += 4ms) {
+    ASSERT_LT(delay, 400ms);
+    StartSqlCluster({.aggregator_count = 5,
+                     .partition_count = 72,
+                     .shard_count = 2,
+                     .engine = {.max_small_branch_size = 512,
+                                .max_unstaged_size = 1024,
+                                .staged_part_size = 4096},
+                     .witness_log_limit = 0});
+    lost_leaf_ = &cluster_->GetPrimary(0);
+    stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT)");
+    Execute(
+        "INSERT INTO t WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r "
+        "WHERE n < 1000) SELECT n, 0 FROM r");
+    cluster_->RunFor(2s);
+    client_->SendQuery("UPDATE t SET amount = 1");
+    cluster_->RunFor(delay);
+    const DiskImage image = stale_leaf_->disk().CaptureImage();
+    ASSERT_EQ(client_->ReadAnswer(), "OK 1000");
+    cluster_->RunFor(8s);
+    Execute("CREATE REFERENCE TABLE marker SELECT 1 AS n");
+    ForceImage(image);
+    const std::string sum = *sums.insert(Query("SELECT SUM(amount) FROM t")).first;
+    if (sum == "0" || sum == "1000") {
+      EXPECT_EQ(ListFindings("cut_transactions"), "");
+    } else {
+      EXPECT_EQ(Query("SELECT COUNT(*) FROM twinleaf_recovery.force_1 WHERE outcome = 'cut'"), sum);
+    }
+  }
+  EXPECT_GT(sums.size(), 1);
+}
+
 TEST_F(ForcedTransactionTest, GapInTheLogsIsReportedWithTheRowsOfTheBranch) {
   for (SimulatedNode* leaf : GetPair(FindLeafOfOtherPair())) {
     leaf->options().replication.log_retention_size = 0;

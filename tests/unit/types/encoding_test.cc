@@ -233,5 +233,20 @@ TEST(KeyValueTest, ReportsOperandsThatNoColumnValueEquals) {
   EXPECT_EQ(convert(Value::Double(0x1p60), DataType::BigInt()), KeyMatch::kUnusable);
 }
 
+TEST(IntegerKeyPartTest, ReadingReturnsWhatWasAppendedAndRefusesTruncatedParts) {
+  for (const Value& value : {Value::Int(INT64_MIN), Value::Int(-257), Value::Int(-1),
+                             Value::Uint(0), Value::Uint(256), Value::Uint(UINT64_MAX)}) {
+    std::string key;
+    AppendKeyPart(value, DataType::BigInt(), SortOrder::kAscending, &key);
+    std::string_view remaining = key;
+    const Value result = ReadIntegerKeyPart(&remaining).value_or(Value::Null());
+    ASSERT_EQ(result.kind(), value.kind());
+    EXPECT_EQ(result.GetUint(), value.GetUint());
+    EXPECT_EQ(remaining, "");
+    remaining = std::string_view(key).substr(0, key.size() - 1);
+    EXPECT_FALSE(ReadIntegerKeyPart(&remaining).has_value());
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf
