@@ -46,21 +46,21 @@ const Node* FindSurvivingLeaf(const ClusterState& state, const Partition& partit
 // The map does not show that a disk is a stale image, or how far a copy has caught up. So this
 // returns the running leaf whose copy of partition `id` has a longer log than that of `chosen`, if
 // there is one, and otherwise `chosen`.
-const Node& PreferLongestLog(const ClusterState& state, PartitionId id, const Node& chosen,
+const Node* PreferLongestLog(const ClusterState& state, PartitionId id, const Node* chosen,
                              const NodeChange& change) {
   std::map<NodeId, LogPosition> ends;
   for (const NodeChange::LogEnd& end : change.log_ends()) {
     if (end.partition_id() == id) ends[end.node_id()] = {end.epoch(), end.lsn()};
   }
-  if (!ends.contains(chosen.id())) return chosen;
+  if (!ends.contains(chosen->id())) return chosen;
   const Partition& partition = state.partitions(static_cast<int>(id));
-  const Node* longest = &chosen;
+  const Node* longest = chosen;
   for (const Copy& copy : partition.copies()) {
     const Node* leaf = FindNode(state, copy.node_id());
     if (leaf != nullptr && !leaf->is_down() && ends[leaf->id()] > ends[longest->id()])
       longest = leaf;
   }
-  return *longest;
+  return longest;
 }
 
 // A primary without a replica needs no lease, so only the map keeps aggregators away from it.
@@ -105,7 +105,7 @@ Status AbandonCopies(MapEditor& editor, const NodeChange& change, const Node& le
           id, survivor->name());
     }
     if (is_primary) TL_RETURN_IF_ERROR(CheckAggregatorsAreUp(state, leaf));
-    AcceptDataLoss(PreferLongestLog(state, id, *survivor, change).id(), MakeLeafLookup(state),
+    AcceptDataLoss(PreferLongestLog(state, id, survivor, change)->id(), MakeLeafLookup(state),
                    &partition);
     ++partition_count;
   }
@@ -136,7 +136,7 @@ Status ForceCopies(MapEditor& editor, const NodeChange& change, const Node& leaf
     }
     // Neither of two diverged logs is a prefix of the other, so the operator chooses.
     if (partition.refusal() != Partition::DIVERGED_COPY) {
-      survivor = &PreferLongestLog(state, id, *survivor, change);
+      survivor = PreferLongestLog(state, id, survivor, change);
     }
     if (AcceptDataLoss(survivor->id(), MakeLeafLookup(state), &partition)) ++partition_count;
   }
