@@ -20,7 +20,7 @@ the repair. Those are fixed, and so are these:
 
 | Case | Cause | Fix |
 |---|---|---|
-| A column was written, and then joined the shard key | The repair routed an older row by its older value | The job stores [move records](../../open/force-loses-moved-rows.md). A search by the former key could not have told a deleted row from a lost one |
+| A column was written, and then joined the shard key | The repair routed an older row by its older value | The job stores [move records](force-loses-moved-rows.md). A search by the former key could not have told a deleted row from a lost one |
 | An old disk left 0 of 200 rows | The map's epochs do not show what that disk lacks | The repair asks for the disk's own fence of the table |
 | Rows returned that were deleted during the job's last step | The stale copy still had former rows that nobody maintained | The same |
 | A later key change misrouted the rows of an earlier one | Repeating it erased a dropped column of the earlier key | A rewrite without new columns is skipped |

@@ -8,7 +8,9 @@ FORCE` of that copy, the credit was missing, without a warning. Commit fbb7d93 h
 **Cause,** from reading the code. The commit record is written lazily, so the copy has only the prepare record. The
 other participant has forgotten the outcome, and answers that the transaction was aborted.
 
-**Open.** No fix was tried. Either the commit record must be durable before the acknowledgement, or outcomes must be
-kept as long as a disk may be old.
+**Fix.** Leaves [retain their logs](../../../design/log-retention.md), and after `FORCE` the master
+[decides prepared transactions from them](../../../design/forced-transactions.md). If the logs no longer reach back to the
+transaction, the branch is rolled back and reported as in doubt, with its rows.
 
-**Test.** `test_forced_old_disk_keeps_a_commit_from_before_its_copy` is expected to fail.
+**Test.** `test_forced_old_disk_keeps_a_commit_from_before_its_copy`, `ForcedTransactionTest`, and the fault scenario
+`force-split-commit`, in which release 0.3.0 split 3 commits.

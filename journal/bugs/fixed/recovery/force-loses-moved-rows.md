@@ -1,4 +1,4 @@
-# FORCE lost or doubled rows whose key was updated (partly open)
+# FORCE lost or doubled rows whose key was updated
 
 **Found by** the independent model-run test of the repair after `FORCE`.
 
@@ -33,7 +33,7 @@ space for 24 to 30 hours. In one run on a busy machine, with two leaves of 512 M
 took 3.1 ms instead of 2.3, and 100,000 rows 1.9 s instead of 0.4. One statement of 200,000 rows exceeded the budget, where
 400,000 had fitted. In the independent test, 500,000 earlier moves made a repair take 9 s instead of 1.1 s.
 
-**Still open.** In these cases, the only copies of a row were on two disks that are both given up:
+**What no fix can restore.** In these cases, the only copies of a row were on two disks that are both given up:
 
 | Case | Why it stays |
 |---|---|
@@ -42,6 +42,10 @@ took 3.1 ms instead of 2.3, and 100,000 rows 1.9 s instead of 0.4. One statement
 | `ALTER TABLE` has moved the row, after the time of a forced old disk | Each key change of a healthy cluster would have to keep the whole table twice for a day |
 | `ALTER TABLE` has moved the row while two pairs were stale, both are forced, and a column of the new key was updated | One of them can hold the other's record of where the row went. Every pair would need every record |
 
-**Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/recovery/test_forced_recovery.py,
-which has the expected failures of the last three cases. That of the first is in
-`MovedRowsSurviveAnOldDiskOnlyWithinTheRetention`.
+Retained logs do not help. The survivor's log has only the deletion of a row that has left, and it reaches back less far
+than the entries, which are now called key change records. So `FORCE` reports each of these cases itself, as `moved_rows` in
+`information_schema.DATA_LOSS`, with the table and the interval. Only an archive of the lost pair's log could restore the rows.
+
+**Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/recovery/test_forced_recovery.py.
+The reports are checked there, in `TablesWhoseMovesHaveNoRecordsAreReported`, and in
+`MovedRowsSurviveAnOldDiskWithinTheRetentionAndAreReportedAfterIt`.

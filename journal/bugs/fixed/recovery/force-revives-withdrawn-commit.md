@@ -9,6 +9,9 @@ too.
 **Cause,** from reading the code. Only the partner recorded that the votes were withdrawn. `RecoverBranches` takes the
 votes of the forced copy as valid.
 
-**Open.** No fix was tried. The withdrawal needs a record outside the pair before the client gets 1213.
+**Fix.** Before the client gets 1213, the aggregator stores the withdrawal on its own disk and on the witnesses of the
+anchor. After `FORCE`, [the master asks all nodes](../../../design/forced-transactions.md) before it commits a transaction on
+its prepare records alone.
 
-**Test.** None yet.
+**Test.** `ForcedTransactionTest.WithdrawnCommitStaysAborted`, and the fault scenario `force-revived-commit`, in which
+release 0.3.0 revived 11 commits.
