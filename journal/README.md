@@ -21,8 +21,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Loading more rows than a transaction holds](design/bulk-load.md)
 - [Client sessions](design/client-sessions.md)
 - [Reading the code against what it relies on](design/code-review.md)
+- [One table of coercion rules, and function ids](design/coercion-table.md)
 - [MySQL's collation weights](design/collations.md)
 - [One order of commits for all reads](design/commit-order.md)
+- [Making the references to a common table agree](design/common-tables.md)
 - [Comparing concurrent transactions with MySQL](design/concurrency-testing.md)
 - [Concurrent increments](design/concurrent-increments.md)
 - [The rate of restoring a copy](design/copy-rate.md)
@@ -33,6 +35,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Failover time](design/failover-time.md)
 - [Failure detection](design/failure-detection.md)
 - [Fewer partitions and rounds for each read](design/fan-out.md)
+- [Deciding and reporting transactions after FORCE](design/forced-transactions.md)
 - [Heavy clients](design/heavy-clients.md)
 - [The host's environment](design/host-environment.md)
 - [The independent check](design/independent-check.md)
@@ -42,6 +45,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [REPEATABLE READ without pinning every leaf](design/lazy-snapshots.md)
 - [Reading files for LOAD DATA](design/load-data.md)
 - [Lock scheduling and handover](design/lock-scheduling.md)
+- [Retaining and reading the log](design/log-retention.md)
+- [Witnesses store the records of a solo primary](design/log-witnesses.md)
 - [Locks that pass to another session](design/lost-locks.md)
 - [The replicated map and the election](design/map-register.md)
 - [Module boundaries, fibers and the runtime](design/module-boundaries.md)
@@ -53,6 +58,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The parser and the plan cache key](design/parser-and-plan-cache-key.md)
 - [Storing passwords for caching_sha2_password](design/password-storage.md)
 - [Placement and planned moves](design/placement.md)
+- [Binder, logical plan, optimizer and planner](design/planner-stages.md)
 - [The poll interval](design/poll-interval.md)
 - [Range locks](design/range-locks.md)
 - [The fixes of a refused submission](design/refused-submission.md)
@@ -63,9 +69,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Snapshots across leaves](design/snapshots.md)
 - [How SQL answers are checked](design/sql-answers.md)
 - [SQL in the simulator](design/sql-in-the-simulator.md)
+- [Statements that were accepted without their effect](design/statements-without-effect.md)
 - [Refills, dropped data and queues in RocksDB](design/storage-recovery.md)
-- [A table lock that failures release](design/table-locks.md)
+- [Table locks](design/table-locks.md)
+- [One dependency graph and one validator for published tables](design/table-validator.md)
+- [One executor for the data passes of jobs](design/task-executor.md)
+- [The structure of the transaction engine](design/transaction-engine-structure.md)
+- [Typed log records and close records](design/typed-log-records.md)
 - [Reads of rows that are not in memory](design/uncached-reads.md)
+- [Only copies of 0.2.0, whose disks cannot be verified](design/unverifiable-disks.md)
 - [Values, keys and expression evaluation](design/values-and-keys.md)
 - [Wake-ups and send coalescing](design/wake-ups.md)
 - [The write-ahead log and catch-up](design/write-ahead-log.md)
@@ -74,49 +86,24 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
-- [ALTER TABLE can break a foreign key, a CHECK or a default](bugs/open/alter-breaks-constraints.md)
-- [A binary default is described with invalid UTF-8](bugs/open/binary-default-text.md)
-- [A catalog of many megabytes exceeded a small memory limit (partly open)](bugs/open/catalog-memory.md)
-- [Two references to a common table have different sums (open)](bugs/open/common-table-sums.md)
-- [A cut-off aggregator accepted a dropped account](bugs/open/cut-off-aggregator-accepts-login.md)
-- [A DATE does not equal a text column that has a time of day (open)](bugs/open/date-compared-with-text-column.md)
-- [An ENUM is text after ROLLUP or MAX (open)](bugs/open/enum-after-grouping.md)
-- [FORCE lost or doubled rows whose key was updated (partly open)](bugs/open/force-loses-moved-rows.md)
-- [FORCE of an old disk rolls back part of an earlier commit](bugs/open/force-old-disk-splits-commit.md)
-- [FORCE can restore a moved row with values that were never committed (open)](bugs/open/force-restores-uncommitted-values.md)
-- [FORCE commits a transaction that got error 1213](bugs/open/force-revives-withdrawn-commit.md)
-- [CHECK REPLICAS once did not report equal copies after a full disk (open)](bugs/open/full-disks-check-not-equal.md)
 - [No search uses a global key with a prefix (open)](bugs/open/global-prefix-key-unused.md)
-- [Two names of one node are one group key (open)](bugs/open/grouping-name-identity.md)
-- [A subquery or window lost an implied order (partly open)](bugs/open/inherited-order.md)
-- [INSERT IGNORE into a self-referencing table keeps the later duplicate](bugs/open/insert-ignore-parent-order.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
-- [A joined UPDATE read other versions of its rows than MySQL (partly open)](bugs/open/joined-update-new-values.md)
-- [Columns of release 0.2.0 merge keys that MySQL distinguishes (partly open)](bugs/open/legacy-collation-weights.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
-- [Searches through a prefix index missed rows (partly open)](bugs/open/prefix-index-ranges.md)
-- [Rare statements differ from MySQL (partly open)](bugs/open/rare-differences.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
-- [RESTORE keeps a foreign key whose parent has changed](bugs/open/restore-mismatched-parent.md)
-- [A backup with duplicates from an earlier release cannot be restored](bugs/open/restore-of-old-duplicates.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
-- [An only copy of 0.2.0 served from an old disk](bugs/open/upgrade-solo-leaf-old-disk.md)
-- [A filter on a literal of an upgraded view gets error 1267](bugs/open/upgraded-view-collation.md)
-- [Subqueries and conditions missed the assignments of their statement (partly open)](bugs/open/variables-in-subqueries.md)
-- [A volatile derived table ran for each outer row (partly open)](bugs/open/volatile-derived-table.md)
-- [A quotient did not equal its own window maximum (partly open)](bugs/open/window-quotient-comparison.md)
 
 ## Fixed bugs: clients
 
 - [Names in account statements were not validated](bugs/fixed/clients/account-statement-names.md)
+- [A partitioned aggregator accepted a dropped account](bugs/fixed/clients/cut-off-aggregator-accepts-login.md)
 - [After USE, two drivers wrote to the previous database](bugs/fixed/clients/driver-database-tracking.md)
 - [IPv4 clients of an IPv6 socket got the wrong account](bugs/fixed/clients/dual-stack-hosts.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
@@ -125,6 +112,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
 - [A latin1 connection stored text double-encoded](bugs/fixed/clients/latin1-statement-text.md)
 - [A latin1 connection stored other bytes than MySQL](bugs/fixed/clients/latin1-variable-parameter.md)
+- [LOCK TABLES locked nothing](bugs/fixed/clients/lock-tables-locked-nothing.md)
 - [Settings for the next transaction applied to later ones](bugs/fixed/clients/next-transaction-settings.md)
 - [A DATETIME parameter lost its UTC offset](bugs/fixed/clients/parameter-utc-offset.md)
 - [Preparing a valid statement ended the aggregator](bugs/fixed/clients/prepare-crashes-aggregator.md)
@@ -164,6 +152,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: limits
 
+- [A catalog of many megabytes exceeded a small memory limit](bugs/fixed/limits/catalog-memory.md)
 - [A burst of wide commits caused failovers](bugs/fixed/limits/commit-burst-causes-failover.md)
 - [Commits were refused or stuck at the fiber limit](bugs/fixed/limits/commits-refused-at-fiber-limit.md)
 - [Connections and their stacks exceeded the memory limit](bugs/fixed/limits/connection-memory.md)
@@ -180,6 +169,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Concurrent loads exceeded the memory limit](bugs/fixed/limits/load-memory.md)
 - [A lack of kernel memory at a log write ended the node](bugs/fixed/limits/log-write-without-kernel-memory.md)
 - [Long texts stalled an aggregator before their statement ran](bugs/fixed/limits/long-text-stalls-loop.md)
+- [Heavy functions and large rows took an aggregator to 105% of its memory limit](bugs/fixed/limits/memory-outside-the-budget.md)
 - [Ordinary queries filled the plan cache](bugs/fixed/limits/plan-cache-memory.md)
 - [Ordinary queries filled the leaves' program caches](bugs/fixed/limits/program-cache-memory.md)
 - [A program repeated an ENUM's members for each reference](bugs/fixed/limits/program-repeats-members.md)
@@ -220,7 +210,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A refused upgrade kept the former release from starting](bugs/fixed/operations/refused-catalog-marks-directory.md)
 - [RESTORE got error 1197 on an idle cluster](bugs/fixed/operations/restore-exceeds-budget.md)
 - [RESTORE of many tables stopped both leaves](bugs/fixed/operations/restore-exhausts-descriptors.md)
+- [RESTORE kept a foreign key whose parent had changed](bugs/fixed/operations/restore-mismatched-parent.md)
 - [RESTORE hung with 6 MB of definitions](bugs/fixed/operations/restore-of-large-schema.md)
+- [A backup with duplicates from an earlier release could not be restored](bugs/fixed/operations/restore-of-old-duplicates.md)
 - [A restored default named its former database](bugs/fixed/operations/restored-qualified-default.md)
 - [A stalled backup directory prevented every failover](bugs/fixed/operations/stalled-backup-directory.md)
 - [The upgrade of collations filled the disk of a leaf whose partner had failed](bugs/fixed/operations/upgrade-continues-during-outage.md)
@@ -236,11 +228,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The repair after FORCE deleted rows and left violations, silently](bugs/fixed/recovery/force-hides-violations.md)
 - [An outage or FORCE left storage that nothing deleted](bugs/fixed/recovery/force-leaks-storage.md)
 - [FORCE left indexes and reference tables inconsistent](bugs/fixed/recovery/force-leaves-inconsistent-tables.md)
+- [FORCE lost or doubled rows whose key was updated](bugs/fixed/recovery/force-loses-moved-rows.md)
 - [FORCE destroyed rows from before an ALTER TABLE](bugs/fixed/recovery/force-loses-older-rows.md)
 - [A second FORCE lost the rows that the first repair had restored](bugs/fixed/recovery/force-of-unrepaired-copy.md)
+- [FORCE of an old disk rolls back part of an earlier commit](bugs/fixed/recovery/force-old-disk-splits-commit.md)
 - [FORCE preferred an emptied copy to the stale partner](bugs/fixed/recovery/force-prefers-emptied-copy.md)
 - [FORCE promoted an empty spare](bugs/fixed/recovery/force-promotes-empty-spare.md)
+- [FORCE restored a moved row with values that were never committed](bugs/fixed/recovery/force-restores-uncommitted-values.md)
 - [FORCE committed a write that had got error 1213](bugs/fixed/recovery/force-revives-refused-write.md)
+- [FORCE commits a transaction that got error 1213](bugs/fixed/recovery/force-revives-withdrawn-commit.md)
 - [A forced election made leaves delete the only copies of partitions](bugs/fixed/recovery/forced-master-deletes-moved-copies.md)
 - [A forced master reused table ids](bugs/fixed/recovery/forced-master-reuses-ids.md)
 - [A load, restore or backup reported success after a FORCE](bugs/fixed/recovery/job-across-force.md)
@@ -259,6 +255,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
+- [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)
 - [A restart after a large commit started a loop of failovers](bugs/fixed/replication/large-commit-failover-loop.md)
 - [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
@@ -266,10 +263,12 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: schema
 
+- [ALTER TABLE could break a foreign key, a CHECK or a default](bugs/fixed/schema/alter-breaks-constraints.md)
 - [ALTER TABLE stored other values than MySQL](bugs/fixed/schema/altered-values.md)
 - [Adding AUTO_INCREMENT to a column that contains 0 was refused](bugs/fixed/schema/auto-increment-over-zero.md)
 - [Lowering AUTO_INCREMENT blocked all writes to the table](bugs/fixed/schema/auto-increment-reset-blocks-writes.md)
 - [VARCHAR(n) BINARY ignored the character set of its table](bugs/fixed/schema/binary-attribute.md)
+- [Binary and expression defaults were described wrongly](bugs/fixed/schema/binary-default-text.md)
 - [A cascade skipped the hidden columns of a schema change](bugs/fixed/schema/cascade-during-conversion.md)
 - [A transaction stored two defaults of one column](bugs/fixed/schema/default-changes-in-transaction.md)
 - [IGNORE skipped rows for a schema job's temporary constraints](bugs/fixed/schema/ignore-temporary-checks.md)
@@ -294,6 +293,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [TRUNCATE and RENAME committed half of a transaction](bugs/fixed/schema/transaction-split-by-truncate.md)
 - [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
+- [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
 - [ADD COLUMN changed the rows of existing views](bugs/fixed/schema/view-rebinding.md)
 
 ## Fixed bugs: sql
@@ -306,13 +306,16 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A comparison of two binary collations depended on its order](bugs/fixed/sql/binary-collation-join.md)
 - [A cascade of a shard key gave error 1452](bugs/fixed/sql/cascade-of-shard-key.md)
 - [Column names ignored case only for ASCII letters](bugs/fixed/sql/column-name-case.md)
+- [Two references to a common table had different sums](bugs/fixed/sql/common-table-sums.md)
 - [Two references to a common table numbered its ties differently](bugs/fixed/sql/common-table-ties.md)
 - [JDBC read a computed TINYINT as a Boolean](bugs/fixed/sql/computed-boolean-length.md)
 - [A CHECK did not see the generated id](bugs/fixed/sql/constraint-on-generated-id.md)
+- [A DATE does not equal a text column that has a time of day](bugs/fixed/sql/date-compared-with-text-column.md)
 - [A default read a cast of the input instead of the stored value](bugs/fixed/sql/default-reads-cast-value.md)
 - [A DELETE of a parent and its children gave error 1451](bugs/fixed/sql/delete-children-with-parent.md)
 - [A DOUBLE parameter matched several BIGINT values](bugs/fixed/sql/double-parameter-id.md)
 - [UUID() and RAND() repeated within a statement](bugs/fixed/sql/duplicate-uuids.md)
+- [An ENUM was text after ROLLUP or MAX](bugs/fixed/sql/enum-after-grouping.md)
 - [The invalid value of an ENUM became its empty member](bugs/fixed/sql/enum-error-value.md)
 - [Binary ENUM and SET columns lost spaces and their character set](bugs/fixed/sql/enum-expressions.md)
 - [Storing an extreme DOUBLE as text aborted the node](bugs/fixed/sql/extreme-double-to-text.md)
@@ -322,12 +325,16 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SQL_CALC_FOUND_ROWS was refused with user-level locks](bugs/fixed/sql/found-rows-side-effects.md)
 - [A RANGE frame beyond the last date had only its peers](bugs/fixed/sql/frame-beyond-last-date.md)
 - [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
+- [Two names of one expression were one group key](bugs/fixed/sql/grouping-name-identity.md)
 - [HAVING took a column for a group key with an equal expression](bugs/fixed/sql/having-equal-column.md)
 - [INSERT IGNORE dropped a row that references itself](bugs/fixed/sql/ignore-drops-self-reference.md)
 - [IGNORE dropped all text after a character that the column lacks](bugs/fixed/sql/ignore-truncates-text.md)
+- [A subquery or window lost an implied order](bugs/fixed/sql/inherited-order.md)
+- [INSERT IGNORE into a self-referencing table kept the later duplicate](bugs/fixed/sql/insert-ignore-parent-order.md)
 - [An invalid date literal found no rows instead of an error](bugs/fixed/sql/invalid-date-literal.md)
 - [The invalid value of an ENUM could not be copied](bugs/fixed/sql/invalid-enum-copy.md)
 - [A joined UPDATE skipped a row that its own cascade had moved](bugs/fixed/sql/joined-update-after-cascade.md)
+- [A joined UPDATE read other versions of its rows than MySQL](bugs/fixed/sql/joined-update-new-values.md)
 - [JSON_LENGTH refused a wildcard](bugs/fixed/sql/json-length-wildcard.md)
 - [JSON functions gave other scalars than MySQL](bugs/fixed/sql/json-scalar-types.md)
 - [JSON_SEARCH ignored the collation of its pattern](bugs/fixed/sql/json-search-collation.md)
@@ -335,6 +342,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [UPPER and LOWER of latin1 text used Unicode's mappings](bugs/fixed/sql/latin1-case-mapping.md)
 - [A latin1 result dropped characters](bugs/fixed/sql/latin1-drops-characters.md)
 - [A latin1 TEXT column truncated values that fit](bugs/fixed/sql/latin1-text-capacity.md)
+- [Columns of release 0.2.0 silently merged keys that MySQL distinguishes](bugs/fixed/sql/legacy-collation-weights.md)
 - [LIKE ignored NO_BACKSLASH_ESCAPES and wildcards as escapes](bugs/fixed/sql/like-escapes.md)
 - [LOCATE missed a match in a long text](bugs/fixed/sql/locate-long-text.md)
 - [Operands of unrelated types gave other answers than in MySQL](bugs/fixed/sql/mixed-expressions.md)
@@ -342,6 +350,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A condition went on after a NULL conjunct](bugs/fixed/sql/null-conjunct.md)
 - [A NULL variable made COALESCE compare as text](bugs/fixed/sql/null-variable-type.md)
 - [A column of an enclosing query counted as not grouped](bugs/fixed/sql/outer-column-not-grouped.md)
+- [Searches through a prefix index missed rows](bugs/fixed/sql/prefix-index-ranges.md)
+- [Rare statements differed from MySQL](bugs/fixed/sql/rare-differences.md)
 - [Statements that had MySQL's answer got error 1235](bugs/fixed/sql/refused-operand-mixes.md)
 - [Regular expressions corrupted binary strings](bugs/fixed/sql/regexp-binary-strings.md)
 - [REGEXP_INSTR saw the text before its position](bugs/fixed/sql/regexp-position.md)
@@ -373,8 +383,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A condition ran before its variable was assigned](bugs/fixed/sql/variable-condition-pushdown.md)
 - [Names of user variables ignored only the case of ASCII letters](bugs/fixed/sql/variable-name-case.md)
 - [A user variable replaced bytes by question marks](bugs/fixed/sql/variable-replaces-bytes.md)
+- [Subqueries and conditions missed the assignments of their statement](bugs/fixed/sql/variables-in-subqueries.md)
 - [A view's rows depended on the reader's collation](bugs/fixed/sql/view-reader-collation.md)
+- [A volatile derived table ran for each outer row](bugs/fixed/sql/volatile-derived-table.md)
 - [The left side of IN was evaluated for each item](bugs/fixed/sql/volatile-in-operand.md)
+- [A quotient did not equal its own window maximum](bugs/fixed/sql/window-quotient-comparison.md)
 - [The year 0 was a leap year](bugs/fixed/sql/year-zero-calendar.md)
 
 ## Fixed bugs: storage
