@@ -30,14 +30,15 @@ catalog::CatalogPointer MakeCatalog(uint64_t version) {
          .indexes = {
              {.id = editor.AllocateId(), .name = "PRIMARY", .columns = {{0}}, .is_unique = true}}});
   }
-  editor.PutView({"shop", "titles", {}, "SELECT title FROM items", "shop"});
+  editor.PutView({"shop", "titles", {}, std::string("SELECT title FROM items"), "shop"});
   // An earlier release accepted these mixes of collations.
-  editor.PutView({"shop",
-                  "matches",
-                  {},
-                  "SELECT title REGEXP BINARY 'a', title COLLATE utf8mb4_general_ci FROM items "
-                  "UNION SELECT 1, 'a' COLLATE utf8mb4_unicode_ci",
-                  "shop"});
+  editor.PutView(
+      {"shop",
+       "matches",
+       {},
+       std::string("SELECT title REGEXP BINARY 'a', title COLLATE utf8mb4_general_ci FROM items "
+                   "UNION SELECT 1, 'a' COLLATE utf8mb4_unicode_ci"),
+       "shop"});
   *state.mutable_entries() = editor.change().puts();
   state.set_version(version);
   return *catalog::Catalog::Decode(state);
