@@ -77,12 +77,18 @@ void ChecksumService::StartChecksum(const topology::ChecksumRequest& request, Ls
     job->archive = std::make_unique<ArchiveFile>(
         context_->environment.disk, context_->archive_directory,
         fmt::format("partition-{}-check-lsn-{}", request.partition_id(), lsn));
-    // The other shards of the leaf share the disk, and can each save a copy at the same time.
-    const topology::Node* leaf = context_->control->GetMap()->FindNode(context_->local.node_id);
-    const uint32_t shard_count = leaf == nullptr ? 1 : std::max(leaf->shard_count(), 1U);
-    job->max_archive_size = context_->store->GetFreeDiskSize() / 2 / shard_count;
+    job->max_archive_size = GetRemainingArchiveSpace();
   }
   ContinueChecksum(job);
+}
+
+// A full disk would stop both leaves at once. So all files of a shard together take at most half of
+// its share of the free space.
+uint64_t ChecksumService::GetRemainingArchiveSpace() const {
+  const topology::Node* leaf = context_->control->GetMap()->FindNode(context_->local.node_id);
+  const uint32_t shard_count = leaf == nullptr ? 1 : std::max(leaf->shard_count(), 1U);
+  const uint64_t free_size = context_->store->GetFreeDiskSize() / shard_count;
+  return (free_size - std::min(free_size, archived_size_)) / 2;
 }
 
 void ChecksumService::RecordArchiveResult(const Job& job, const Status& status,
@@ -92,6 +98,7 @@ void ChecksumService::RecordArchiveResult(const Job& job, const Status& status,
     const auto result = archive_results_.find(id);
     if (result != archive_results_.end()) report.set_archive_result(result->second);
   } else if (status.ok()) {
+    archived_size_ += job.archive->size();
     report.set_archive_result(archive_results_[id] = "saved to " + job.archive->path());
     spdlog::error("partition {}: the copies differ; this one is {}", id, report.archive_result());
   } else {

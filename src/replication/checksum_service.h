@@ -32,6 +32,7 @@ class ChecksumService {
   struct Job;
 
   void ContinueChecksum(const std::shared_ptr<Job>& job);
+  uint64_t GetRemainingArchiveSpace() const;
   void RecordArchiveResult(const Job& job, const Status& status, topology::ChecksumReport& report);
   void SendReport(const topology::ChecksumRequest& request, topology::ChecksumReport report);
 
@@ -39,6 +40,7 @@ class ChecksumService {
   rpc::Transport* transport_;
   absl::AnyInvocable<void(PartitionId)> report_corruption_;
   std::map<PartitionId, std::string> archive_results_;
+  uint64_t archived_size_ = 0;
 };
 
 }  // namespace twinleaf::replication

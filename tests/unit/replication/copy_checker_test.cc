@@ -32,6 +32,14 @@ class CopyCheckerTest : public testing::Test {
     return results;
   }
 
+  // Gives the replica of partition 1, on leaf 1, a row that its primary lacks.
+  void AddExtraRow() {
+    TestLeaf& replica = *cluster.GetLeaf(1);
+    std::string batch;
+    storage::AppendMutation({.key = "extra", .value = "diverged value"}, &batch);
+    ASSERT_EQ(replica.store->Apply(1, replica.log->GetCommittedPosition(1), batch), OkStatus());
+  }
+
   TestCluster cluster{{.partition_count = 3, .max_value_size = 20'000}};
   std::vector<topology::CopyComparison> comparisons;
 };
@@ -41,18 +49,12 @@ TEST_F(CopyCheckerTest, CopiesAreEqualWhileWritesContinue) {
 }
 
 TEST_F(CopyCheckerTest, ExtraRowIsDetected) {
-  TestLeaf& replica = *cluster.GetLeaf(1);
-  std::string batch;
-  storage::AppendMutation({.key = "extra", .value = "1"}, &batch);
-  ASSERT_TRUE(replica.store->Apply(1, replica.log->GetCommittedPosition(1), batch).ok());
+  AddExtraRow();
   EXPECT_THAT(CompareCopies(), ElementsAre(Result::kEqual, Result::kDifferent, Result::kEqual));
 }
 
 TEST_F(CopyCheckerTest, DifferentCopiesAreSavedOnce) {
-  TestLeaf& replica = *cluster.GetLeaf(1);
-  std::string batch;
-  storage::AppendMutation({.key = "extra", .value = "diverged value"}, &batch);
-  ASSERT_TRUE(replica.store->Apply(1, replica.log->GetCommittedPosition(1), batch).ok());
+  AddExtraRow();
   ASSERT_EQ(CompareCopies()[1], Result::kDifferent);
   const auto reports = comparisons[1].reports;
   ASSERT_EQ(reports.size(), 2);
@@ -69,6 +71,15 @@ TEST_F(CopyCheckerTest, DifferentCopiesAreSavedOnce) {
     EXPECT_EQ(contents.find("diverged value") != std::string::npos, node_id == 1);
     EXPECT_EQ(comparisons[1].reports[node_id].archive_result(), report.archive_result());
   }
+}
+
+TEST_F(CopyCheckerTest, DifferentCopyDoesNotFillTheDisk) {
+  AddExtraRow();
+  cluster.simulator.GetHost(TestCluster::GetHostName(1)).disk().SetNearlyFull(true);
+  ASSERT_EQ(CompareCopies()[1], Result::kDifferent);
+  EXPECT_THAT(comparisons[1].reports[1].archive_result(),
+              testing::StartsWith("not saved: the free disk"));
+  EXPECT_THAT(comparisons[1].reports[2].archive_result(), testing::StartsWith("saved to"));
 }
 
 TEST_F(CopyCheckerTest, CopyThatCatchesUpIsAwaited) {

@@ -25,8 +25,8 @@ fault. The first guess, that copies were still moving after the rebalance, does 
 until no partition has got a result for 30 s. It never repeats after a read error, which a repair would hide. In the same
 experiment, all checks after 8 of 8 stalls were `equal`. The aggregator also verifies that all checksums have one LSN.
 
-After `different`, each leaf saves its copy in `shard-N/diverged/`, once for each partition and boot. One file may take half
-of the free space divided by the number of leaf threads, because a full disk would stop both leaves at once. The fault checker
+After `different`, each leaf saves its copy in `shard-N/diverged/`, once for each partition and boot. The files together may take
+half of the free space, because a full disk would stop both leaves at once. The fault checker
 reports "copies differ", "single copy" and "copies not compared" separately, fails on each, and keeps the files.
 
 To see a real difference detected, RocksDB's `ldb` changed one byte of one row of a stopped leaf, and deleted a row of another
