@@ -40,6 +40,8 @@ enum class StoredFormat : uint8_t {
   kWitnessRecords,
   kWitnessPositions,
   kMapCounter,
+  kKeyChangeRecord,
+  kMoveRecord,
 };
 
 struct FormatChange {
@@ -65,6 +67,8 @@ inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kWitnessRecords, 2, cluster_version::kBaseline},
     {StoredFormat::kWitnessPositions, 2, cluster_version::kBaseline},
     {StoredFormat::kMapCounter, 1, cluster_version::kBaseline},
+    {StoredFormat::kKeyChangeRecord, 1, cluster_version::kBaseline},
+    {StoredFormat::kMoveRecord, 1, cluster_version::kBaseline},
 };
 
 // Returns the version of `format` that a node writes while `active_version` is active.

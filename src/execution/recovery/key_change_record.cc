@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "execution/malformed_error.h"
 #include "execution/write/entry_writer.h"
 #include "types/key_encoding.h"
@@ -10,7 +11,7 @@
 namespace twinleaf::execution {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kKeyChangeRecord>();
 
 StatusOr<KeyChangeRecord> ReadKeyState(const RowMove& move, const RowMove::Address& address,
                                        EntryWriter& entries) {

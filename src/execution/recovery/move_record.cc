@@ -4,12 +4,13 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/cluster_version.h"
 #include "execution/malformed_error.h"
 
 namespace twinleaf::execution {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kMoveRecord>();
 // Constant bytes of the stored key and value.
 constexpr char kKeyTag = 1;
 constexpr uint8_t kValueTag = 3;
