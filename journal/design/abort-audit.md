@@ -56,8 +56,13 @@ as frequent ones. The first 300 seeds ended a node 86 times, against once in 700
 | The timestamp of a commit, of a snapshot's seal or of a reply | Assertions | The link is closed |
 | A repeated request id | Use of a freed connection | The earlier request is cancelled |
 | The size of a split result chunk | An exception from `reserve()` | The statement fails |
+| The id of a restored table | A null pointer | The restore fails |
 | A witness's list of its records | A division by zero | The replay waits |
 | The timestamp or part count in a replicated prepare | An assertion or an unbounded allocation at the promotion | The partition does not start, as with other unreadable prepares |
+
+After these checks, 2,500 new seeds ended no node except for the causes below. At first, one seed crashed in only one process of
+eight: Protobuf orders the entries of a map by address, so the same offset hit different fields. The runs now serialize maps in
+key order. They have not been made under the sanitizers.
 
 Turning assertions into link failures was rejected: a handler has often changed state by then, and the assertions also find real
 bugs. The checks are at the boundary, before any change.

@@ -7,12 +7,12 @@
 #include "base/errors.h"
 #include "catalog/catalog.pb.h"
 #include "catalog/entry_format.h"
+#include "catalog/entry_keys.h"
 #include "catalog/migrations/entry_upgrade.h"
 
 namespace twinleaf::catalog {
 namespace {
 
-constexpr std::string_view kDatabasePrefix = "database/";
 constexpr std::string_view kTablePrefix = "table/";
 constexpr std::string_view kViewPrefix = "view/";
 constexpr const char* kNextIdKey = "next_id";

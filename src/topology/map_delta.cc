@@ -54,6 +54,9 @@ void AddCatalogChanges(const CatalogState& base, const CatalogState& target, Map
   for (const auto& [key, value] : base.entries()) {
     if (!target.entries().contains(key)) delta.add_deleted_catalog_keys(key);
   }
+  // The order of a Protobuf map differs between processes.
+  std::sort(delta.mutable_deleted_catalog_keys()->begin(),
+            delta.mutable_deleted_catalog_keys()->end());
 }
 
 }  // namespace

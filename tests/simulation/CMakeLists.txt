@@ -9,6 +9,11 @@ add_test(NAME simulation_sql_seeds COMMAND twinleaf-simulate --sql --seed-count 
 add_test(NAME simulation_sql_skewed_clocks
          COMMAND twinleaf-simulate --sql --applications bank,foreign-keys,indexes,locking,registers
                  --alter 1 --clock-offset 100 --seed-count 12 --jobs 4)
+# False wall times and durations are not range-checked, so their arithmetic could stop UBSan.
+if(NOT TWINLEAF_SANITIZERS)
+  add_test(NAME simulation_corrupt_messages
+           COMMAND twinleaf-simulate --sql --corrupt-messages --seed-count 40 --jobs 4)
+endif()
 # Two processes, whose addresses differ, log the same statements and answers at the same times.
 add_test(NAME simulation_sql_determinism
          COMMAND bash -c "run() { $0 --sql --alter 1 --backup 1 --episodes 1 --first-seed $1 --log-level debug | grep -v '^[[]'; }

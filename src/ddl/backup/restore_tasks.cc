@@ -35,11 +35,11 @@ bool HasColumnTypes(const Row& row, const Table& table) {
 // repeated task overwrites those of an earlier attempt.
 class RunStorer {
  public:
-  RunStorer(const TaskAttempt& attempt, const catalog::Catalog& catalog, TablePointer table)
+  RunStorer(const TaskAttempt& attempt, TablePointer fencing_table, TablePointer table)
       : attempt_(attempt),
         context_(attempt.request.context()),
         client_(*attempt.resources.data_client),
-        fencing_table_(catalog.FindTable(context_.tables(0).target_table_id())),
+        fencing_table_(std::move(fencing_table)),
         table_(std::move(table)),
         codec_(*table_, table_->GetPrimaryIndex()) {
     const bool keeps_partitions = context_.source_partition_count() == client_.GetPartitionCount();
@@ -214,7 +214,10 @@ Status LoadPartition(const TaskAttempt& attempt, const catalog::Catalog& catalog
                             prefix = execution::MakeKeyPrefix(entry.primary_index_id());
                             return key.starts_with(prefix);
                           }));
-      storer.emplace(attempt, catalog, std::move(table));
+      // The version of the first table fences the runs of all tables.
+      TL_ASSIGN_OR_RETURN(TablePointer first_table,
+                          FindTargetTable(attempt, catalog, [](const auto&) { return true; }));
+      storer.emplace(attempt, std::move(first_table), std::move(table));
     }
     return storer->AddRow(value);
   };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <google/protobuf/io/coded_stream.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,6 +13,12 @@
 
 #include "base/errors.h"
 #include "rpc/frame.h"
+
+// Protobuf orders the entries of a map by address, so one offset would be in different fields in
+// different processes. It declares this function for tests to define.
+void google::protobuf::internal::MapTestForceDeterministic() {
+  io::CodedOutputStream::SetDefaultSerializationDeterministic();
+}
 
 namespace twinleaf::simulation {
 namespace {
@@ -32,7 +39,7 @@ class MessageCorrupter {
       const rpc::Frame& frame = **parsed;
       bool keeps_original = true;
       if (ShouldCorrupt(frame)) {
-        const std::string payload = MutatePayload(std::string(frame.payload));
+        const std::string payload = MutatePayload(frame);
         spdlog::info("service {}: {:.200} becomes {:.200}", frame.type,
                      absl::BytesToHexString(std::string(frame.payload)),
                      absl::BytesToHexString(payload));
@@ -59,10 +66,15 @@ class MessageCorrupter {
     return random_() % (4 + count / 8) == 0;
   }
 
-  std::string MutatePayload(std::string payload) {
-    // The identifiers are near the start, and rows or programs follow them.
+  std::string MutatePayload(const rpc::Frame& frame) {
+    constexpr size_t kHeaderSize = 64;
+    std::string payload(frame.payload);
+    // The identifiers are near the start, and rows or programs follow them. The voters' compressed
+    // map has a checksum, and a size that depends on the random salt of root's password.
+    const bool changes_header =
+        random_() % 2 == 0 || frame.type == static_cast<uint8_t>(rpc::Service::kConsensus);
     const size_t offset =
-        random_() % (random_() % 2 == 0 ? payload.size() : std::min<size_t>(payload.size(), 64));
+        random_() % (changes_header ? std::min(payload.size(), kHeaderSize) : payload.size());
     switch (random_() % 7) {
       case 0:
         payload.resize(offset);
@@ -124,6 +136,7 @@ bool IsUnexpectedExit(const std::string& violation) {
 }  // namespace
 
 RunResult RunWithCorruptMessages(RunOptions options) {
+  google::protobuf::internal::MapTestForceDeterministic();
   options.run_scenario = [episode_count = options.episode_count](SimulatedCluster& cluster) {
     RunEpisodes(cluster, episode_count);
     // The error skips the verification of the workloads.
