@@ -25,7 +25,12 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
       load_stages_(resources.environment, resources.transport, resources.control_client),
       schema_service_({resources.environment, resources.data_client, resources.control_client,
                        &server->sequences, server->options.backup_directory, resources.transport,
-                       &load_stages_, [this] { return GetMetadata()->catalog; }},
+                       &load_stages_, [this] { return GetMetadata()->catalog; },
+                       [this] {
+                         locking::ResourceSet all_resources;
+                         all_resources.Add(locking::kAllResources, locking::Mode::kWrite);
+                         return lock_service_.gate().HasConflictingLock(all_resources);
+                       }},
                       /*runs_jobs=*/index == 0) {
   DecodeMetadata();
 }

@@ -32,6 +32,8 @@ struct Resources {
   LoadStageClient* load_stages = nullptr;
   // Optional. Returns the catalog of the current map, so that it is not decoded once more.
   std::function<catalog::CatalogPointer()> get_catalog;
+  // Optional. Returns whether a session of any aggregator has or awaits a lock such as LOCK TABLES.
+  std::function<bool()> has_session_locks;
 };
 
 // The locks of GET_LOCK() that a connection holds.

@@ -25,7 +25,7 @@ constexpr Duration kLinkTimeout = 3s;
 
 }  // namespace
 
-ClusterLock::ClusterLock(LockService* service, ResourceSet resources, Task listener)
+ClusterLock::ClusterLock(LockService* service, ResourceSet resources, bool is_urgent, Task listener)
     : service_(service),
       id_((*service->environment_.random)()),
       resources_(std::move(resources)),
@@ -40,7 +40,8 @@ ClusterLock::ClusterLock(LockService* service, ResourceSet resources, Task liste
   request_.set_id(id_);
   LockRequest& request = *request_.mutable_request();
   request.mutable_resources()->Add(resources_.encoded().begin(), resources_.encoded().end());
-  request.set_priority(service_->environment_.clock->GetWallTime().time_since_epoch().count());
+  const WallTime request_time = service_->environment_.clock->GetWallTime();
+  request.set_priority(is_urgent ? kUrgentPriority : request_time.time_since_epoch().count());
   SendRound();
 }
 

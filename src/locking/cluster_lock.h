@@ -17,8 +17,9 @@ namespace twinleaf::locking {
 class ClusterLock {
  public:
   // Starts the acquisition. `listener` runs when IsConfirmed() or CheckValidity() may have changed,
-  // and must not destroy the lock. `service` must outlive the lock.
-  ClusterLock(LockService* service, ResourceSet resources, Task listener);
+  // and must not destroy the lock. `service` must outlive the lock. For `is_urgent`, see
+  // kUrgentPriority.
+  ClusterLock(LockService* service, ResourceSet resources, bool is_urgent, Task listener);
   ClusterLock(const ClusterLock&) = delete;
   ClusterLock& operator=(const ClusterLock&) = delete;
   ~ClusterLock();

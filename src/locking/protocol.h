@@ -16,6 +16,9 @@ using LockId = uint64_t;
 using ThreadId = uint64_t;
 inline ThreadId MakeThreadId(BootId boot_id, ShardIndex shard) { return boot_id + shard; }
 
+// A lock with this priority goes before the locks and statements that already wait.
+inline constexpr uint64_t kUrgentPriority = 0;
+
 inline constexpr Duration kRenewalPeriod = std::chrono::milliseconds(200);
 // A participant forgets a lock this long after the arrival of the last request.
 inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(1870);

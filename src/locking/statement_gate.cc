@@ -29,8 +29,16 @@ bool StatementGate::Waiter::CanOvertake(const LockRegistry::Entry& lock,
   if (lock.resources.ConflictsWith(used)) return true;
   if (lock.request.is_granted()) return false;
   // A series of locks must not starve the statement, and the lock may wait for its row locks.
-  return has_met_granted_lock_ || gate_->registry_.IsQueued(lock) ||
+  return (has_met_granted_lock_ && lock.request.priority() != kUrgentPriority) ||
+         gate_->registry_.IsQueued(lock) ||
          (!used.empty() && gate_->withdrawal_count_ != first_withdrawal_count_);
+}
+
+bool StatementGate::HasConflictingLock(const ResourceSet& resources) {
+  registry_.RemoveExpired(clock_->GetMonotonicTime());
+  return std::ranges::any_of(registry_.entries(), [&](const auto& item) {
+    return item.second.resources.ConflictsWith(resources);
+  });
 }
 
 std::optional<LockReply> StatementGate::HandleRequest(LockId id, const LockRequest& request) {

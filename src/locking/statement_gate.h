@@ -49,6 +49,7 @@ class StatementGate {
 
   // Statements need no Waiter while this is false.
   bool HasLocks() const { return !registry_.entries().empty(); }
+  bool HasConflictingLock(const ResourceSet& resources);
 
   // See LockRegistry.
   std::optional<LockReply> HandleRequest(LockId id, const LockRequest& request);

@@ -54,11 +54,12 @@ Status MakeReadLockError(std::string_view table_name) {
 }  // namespace
 
 struct TableLocks::HeldLock {
-  HeldLock(TableLocks* owner, const ResourceSet& resources)
+  HeldLock(TableLocks* owner, Kind kind, const ResourceSet& resources)
       : change_timer(owner->session_->thread().environment().loop),
-        lock(&owner->session_->thread().lock_service(), resources, [this, owner] {
-          change_timer.Start(Duration::zero(), [owner] { owner->HandleLockChange(); });
-        }) {}
+        lock(&owner->session_->thread().lock_service(), resources, kind == Kind::kStatement,
+             [this, owner] {
+               change_timer.Start(Duration::zero(), [owner] { owner->HandleLockChange(); });
+             }) {}
 
   io::Timer change_timer;
   locking::ClusterLock lock;
@@ -85,7 +86,7 @@ Status TableLocks::Acquire(Kind kind, const ResourceSet& resources) {
       TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kPollPeriod, deadline));
       continue;
     }
-    auto held = std::make_unique<HeldLock>(this, resources);
+    auto held = std::make_unique<HeldLock>(this, kind, resources);
     TL_RETURN_IF_ERROR(WaitForConfirmation(*held, deadline));
     TL_ASSIGN_OR_RETURN(has_job, HasConflictingJob(resources, thread));
     if (has_job) continue;

@@ -31,7 +31,7 @@ class TableLocks {
     kTables,     // LOCK TABLES, or FLUSH TABLES with names.
     kGlobal,     // FLUSH TABLES WITH READ LOCK.
     kBackup,     // LOCK INSTANCE FOR BACKUP.
-    kStatement,  // The LOCK clause of ALTER TABLE. EndStatement() releases it.
+    kStatement,  // Of ALTER TABLE or RENAME TABLE. EndStatement() releases it.
     kCount
   };
 

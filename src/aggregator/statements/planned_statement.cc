@@ -325,10 +325,13 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
     if (session.has_converted_text()) TL_RETURN_IF_ERROR(RefuseBinaryColumns(plan, session));
     TL_RETURN_IF_ERROR(
         session.transaction().PrepareStatement(!plan.is_query || plan.has_exclusive_read));
-    TL_RETURN_IF_ERROR(session.table_locks().AdmitStatement(plan.table_uses, plan.table_accesses));
   }
   GeneratedTableReader generated_tables(&session);
   execution::StatementContext context = MakeStatementContext(plan, request);
+  // The deadline of max_execution_time is now set, and also ends a wait for a table lock.
+  if (!plan.table_uses.empty()) {
+    TL_RETURN_IF_ERROR(session.table_locks().AdmitStatement(plan.table_uses, plan.table_accesses));
+  }
   context.virtual_tables = input == nullptr ? &generated_tables : input;
   TL_RETURN_IF_ERROR(session.transaction().CheckTables(plan, *session.metadata().catalog));
   session.KeepSideEffects();

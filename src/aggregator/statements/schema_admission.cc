@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "aggregator/session/table_accesses.h"
 #include "aggregator/statements/handlers.h"
 
 namespace twinleaf::aggregator {
@@ -84,6 +85,21 @@ Status LockAlteredTable(const sql::AlterTable& command, Session& session) {
   return table_locks.Acquire(TableLocks::Kind::kStatement, resources);
 }
 
+// As in MySQL, a RENAME that waits for a lock goes before the other waiting statements. Online
+// migrations rely on that to direct the blocked writes to the new table.
+Status LockRenamedTables(const AccessCollector& collector, Session& session) {
+  locking::ResourceSet resources = collector.accesses;
+  for (const auto& [database, name, operation] : collector.uses) {
+    resources.Add(FindResource(*session.metadata().catalog, database, name), Mode::kWrite);
+    resources.Add(locking::MakeNameResource(database, name), Mode::kWrite);
+  }
+  if (session.table_locks().HasLocks() ||
+      !session.thread().lock_service().gate().HasConflictingLock(resources)) {
+    return OkStatus();
+  }
+  return session.table_locks().Acquire(TableLocks::Kind::kStatement, resources);
+}
+
 }  // namespace
 
 Status AdmitSchemaChange(const sql::DdlStatement& statement, Session& session) {
@@ -97,6 +113,8 @@ Status AdmitSchemaChange(const sql::DdlStatement& statement, Session& session) {
   }
   if (const auto* alter = std::get_if<sql::AlterTable>(&statement.command)) {
     TL_RETURN_IF_ERROR(LockAlteredTable(*alter, session));
+  } else if (std::holds_alternative<sql::RenameTables>(statement.command)) {
+    TL_RETURN_IF_ERROR(LockRenamedTables(collector, session));
   }
   return session.table_locks().AdmitDefinitionChange(collector.uses, collector.accesses);
 }

@@ -221,6 +221,9 @@ Status CollationUpgrader::StartNextJob() {
   if (resources_.control_client->GetMap()->state().catalog().version() !=
       snapshot->catalog->version())
     return OkStatus();
+  if (resources_.has_session_locks && resources_.has_session_locks()) {
+    return MakeError(errors::kRetryable, "a session has locked tables");
+  }
   const SessionContext session{.allow_zero_dates = true, .allow_zero_date_parts = true};
   const WallTime now = resources_.environment.clock->GetWallTime();
   Status status;

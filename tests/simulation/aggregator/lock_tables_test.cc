@@ -127,6 +127,25 @@ TEST_F(LockTablesTest, LocksTheTableThatARunningChangeGivesTheName) {
   EXPECT_THAT(other_->Query("UPDATE items SET n = 1"), IsError(1205));
 }
 
+TEST_F(LockTablesTest, AWaitingRenameGoesBeforeWaitingWrites) {
+  for (const int aggregator_index : {0, 1}) {
+    ExecuteAll(*client_, {"CREATE TABLE new_items LIKE items", "LOCK TABLES items WRITE"});
+    Start(*other_, "INSERT INTO items VALUES (2, 'b')");
+    const auto migration = ConnectAs(aggregator_index, "root");
+    Start(*migration, "RENAME TABLE items TO old_items, new_items TO items");
+    ExecuteAll(*client_, {"UNLOCK TABLES"});
+    EXPECT_EQ(migration->ReadAnswer(), "OK");
+    EXPECT_EQ(other_->ReadAnswer(), "OK 1");
+    EXPECT_EQ(Query("SELECT id FROM items"), "2");
+    ExecuteAll(*migration, {"DROP TABLE old_items"});
+  }
+}
+
+TEST_F(LockTablesTest, MaxExecutionTimeEndsAWait) {
+  ExecuteAll(*client_, {"LOCK TABLES items WRITE"});
+  EXPECT_THAT(other_->Query("SELECT /*+ MAX_EXECUTION_TIME(50) */ * FROM items"), IsError(3024));
+}
+
 TEST_F(LockTablesTest, BlocksLoadsRestoresAndBackups) {
   ExecuteAll(*other_, {"SET lock_wait_timeout = 1", "BACKUP DATABASE shop TO 'first'"});
   other_->SetLocalFile("2\tb\n");
