@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "aggregator/session/table_accesses.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 #include "ddl/names.h"
@@ -105,6 +106,25 @@ StatusOr<bool> IsNameTaken(const sql::TableName& name, Session& session) {
   return is_taken;
 }
 
+// The holder of a table lock can change the sources while the statement waits, so the columns of
+// the new table must come from a plan that follows the wait.
+StatusOr<planner::StatementPlan> PlanAndAdmitQuery(const sql::Query& source,
+                                                   const Request& request) {
+  Session& session = request.session;
+  for (locking::ResourceSet admitted;;) {
+    const planner::PlanContext context = MakePlanContext(request);
+    StatusOr<planner::StatementPlan> planned;
+    session.compiler().RunPlanner([&] { planned = planner::PlanQuery(source, context); });
+    TL_ASSIGN_OR_RETURN(planner::StatementPlan query, std::move(planned));
+    TL_RETURN_IF_ERROR(CheckPlanPrivileges({.table_uses = query.table_uses}, session));
+    const locking::ResourceSet accesses =
+        ListTableAccesses(query.table_uses, query.indirect_table_uses, *context.catalog);
+    if (std::exchange(admitted, accesses) == accesses) return query;
+    TL_RETURN_IF_ERROR(session.table_locks().AdmitStatement(query.table_uses, accesses));
+    if (!session.SynchronizeMetadata()) return query;
+  }
+}
+
 }  // namespace
 
 Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
@@ -120,11 +140,8 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   }
 
   sql::InsertStatement insert{.query = std::exchange(create.query, nullptr)};
-  const planner::PlanContext context = MakePlanContext(request);
-  StatusOr<planner::StatementPlan> planned;
-  session.compiler().RunPlanner([&] { planned = planner::PlanQuery(*insert.query, context); });
-  TL_ASSIGN_OR_RETURN(const planner::StatementPlan query, std::move(planned));
-  TL_RETURN_IF_ERROR(CheckPlanPrivileges({.table_uses = query.table_uses}, session));
+  TL_ASSIGN_OR_RETURN(const planner::StatementPlan query,
+                      PlanAndAdmitQuery(*insert.query, request));
   TL_RETURN_IF_ERROR(
       AddSelectedColumns(query.columns, session.settings().time_zone, create.elements.columns));
   for (const planner::ResultColumn& column : query.columns) insert.columns.push_back(column.name);

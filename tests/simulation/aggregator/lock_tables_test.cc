@@ -146,6 +146,14 @@ TEST_F(LockTablesTest, MaxExecutionTimeEndsAWait) {
   EXPECT_THAT(other_->Query("SELECT /*+ MAX_EXECUTION_TIME(50) */ * FROM items"), IsError(3024));
 }
 
+TEST_F(LockTablesTest, ACopyThatHasWaitedUsesTheNewDefinition) {
+  ExecuteAll(*client_, {"LOCK TABLES notes WRITE"});
+  Start(*other_, "CREATE TABLE copy SELECT * FROM notes");
+  ExecuteAll(*client_, {"ALTER TABLE notes MODIFY n INT FIRST", "UNLOCK TABLES"});
+  EXPECT_EQ(other_->ReadAnswer(), "OK 1");
+  EXPECT_EQ(Query("SELECT id, n FROM copy"), "1,0");
+}
+
 TEST_F(LockTablesTest, BlocksLoadsRestoresAndBackups) {
   ExecuteAll(*other_, {"SET lock_wait_timeout = 1", "BACKUP DATABASE shop TO 'first'"});
   other_->SetLocalFile("2\tb\n");
