@@ -20,6 +20,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The baseline and what later changes gained](design/baseline.md)
 - [Loading more rows than a transaction holds](design/bulk-load.md)
 - [Client sessions](design/client-sessions.md)
+- [Cluster versions](design/cluster-versions.md)
 - [Reading the code against what it relies on](design/code-review.md)
 - [One table of coercion rules, and function ids](design/coercion-table.md)
 - [MySQL's collation weights](design/collations.md)
@@ -31,6 +32,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Deadlocks and overload](design/deadlocks-and-overload.md)
 - [Degraded nodes](design/degraded-nodes.md)
 - [Testing answers against MySQL](design/differential-testing.md)
+- [A short edit cycle, and checked documents](design/edit-cycle.md)
 - [Immutable push operators over one slot array](design/execution-model.md)
 - [Failover time](design/failover-time.md)
 - [Failure detection](design/failure-detection.md)

@@ -1,1 +1,1 @@
-twinleaf_add_test(aggregator SHARD_COUNT 3 twinleaf_simulated_aggregator)
+twinleaf_add_test(aggregator SHARD_COUNT 10 twinleaf_simulated_aggregator)

@@ -1,0 +1,45 @@
+# A short edit cycle, and checked documents
+
+## Problem
+
+`make test` installed packages and ran every suite, which takes about seven minutes on 32 cores. Tests that needed root or
+MySQL were skipped silently, also in CI. Eleven expected failures gave prose instead of their journal entry, and nothing
+checked the links between several hundred documents.
+
+## Decision
+
+`make test-fast` builds everything and runs only CTest: the unit tests, the SQL scripts and the simulations. With a warm
+build, CTest took 22 and 24 s in two runs on 32 idle cores. The target builds all test programs on purpose. Building only
+the affected targets once left a unit test that did not compile.
+
+Under the address sanitizer, the three processes of the aggregator simulations took 160 to 245 s while most cores were idle.
+They are now divided among ten processes.
+
+`scripts/check_documents.py` parses the Markdown with a library, checks links and anchors, and requires each expected
+failure to name a listed open bug. It also generates the journal's index.
+
+## Compile time
+
+A change of a widely included header costs about 45 minutes of CPU time. These options were each tried once on four typical
+files, on a loaded machine. None was adopted.
+
+| Option | CPU time saved | Verdict |
+|---|---|---|
+| `-O1 -g0` | 9 to 16% | The first guess was that optimization dominates. About three quarters of Clang's time is in the front end |
+| `-O0 -g0` | 7 to 20% | No better than `-O1`, and the simulations would be slow |
+| One precompiled header of the standard library, Abseil, fmt and Protobuf | 9 to 28% | It hides missing includes, and GCC rejected it in targets with other flags |
+| `--param ggc-min-heapsize=2000000` | 2 to 23% | Up to 2 GB for each compiler process is too much for a default |
+
+The one table of error codes has a cost here: a new code recompiles almost everything.
+
+## The restructuring's effect on speed
+
+The marketplace in memory ran alternately with release 0.3.0 on an idle machine. Cells are thousands of statements/s.
+
+| Commit | Healthy, 0.3.0 | Healthy | One leaf down, 0.3.0 | One leaf down |
+|---|---|---|---|---|
+| bd853aa, with typed records and the divided engine | 193, 183, 164 | 192, 181, 170 | 210, 197, 176 | 190, 186, 170 |
+| 739f477, also with log witnesses | 179, 175, 185, 164 | 163, 181, 164, 174 | 180, 186, 186, 177 | 174, 188, 168, 172 |
+| 69550dd, also with a faster codec | 199, 190, 189, 165, 193 | 212, 181, 186, 164, 189 | 189, 197, 207, 182, 198 | 214, 205, 190, 170, 187 |
+
+The ranges overlap, but every median is 1 to 6% below that of 0.3.0, so a small loss is likely.
