@@ -12,11 +12,12 @@ namespace {
 using catalog::ForeignKey;
 using catalog::TablePointer;
 
-// A renamed element keeps its index, and a moved one its name.
+// A renamed element keeps its index, and a moved one its name. A column keeps its id in both.
 bool IsSameDefect(const Defect& left, const Defect& right) {
   return GetErrorCode(left.error) == GetErrorCode(right.error) &&
          left.element.kind == right.element.kind &&
-         (left.name == right.name || left.element.index == right.element.index);
+         (left.name == right.name || left.element.index == right.element.index ||
+          (left.column_id && left.column_id == right.column_id));
 }
 
 // `defects` are those of the next version of the table `id`.

@@ -28,7 +28,10 @@ class TableValidator {
 
   std::vector<Defect> ListDefects() && {
     AddDefect({Kind::kColumn}, "", ValidateSize());
-    ApplyRule(Kind::kColumn, table_.columns, &TableValidator::ValidateColumn);
+    for (size_t i = 0; i < table_.columns.size(); ++i) {
+      const Column& column = table_.columns[i];
+      AddDefect({Kind::kColumn, i}, column.name, ValidateColumn(i), column.id);
+    }
     ApplyRule(Kind::kIndex, table_.indexes, &TableValidator::ValidateIndex);
     AddDefect({Kind::kShardKey}, "", ValidateShardKey());
     ApplyRule(Kind::kForeignKey, table_.foreign_keys, &TableValidator::ValidateForeignKey);
@@ -37,8 +40,9 @@ class TableValidator {
   }
 
  private:
-  void AddDefect(TableElement element, const std::string& name, Status status) {
-    if (!status.ok()) defects_.push_back({element, name, std::move(status)});
+  void AddDefect(TableElement element, const std::string& name, Status status,
+                 std::optional<catalog::ColumnId> column_id = std::nullopt) {
+    if (!status.ok()) defects_.push_back({element, name, std::move(status), column_id});
   }
 
   template <typename Element>

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,7 @@ struct Defect {
   TableElement element;
   std::string name;  // Of the element.
   Status error;
+  std::optional<catalog::ColumnId> column_id;  // Set if the element is a column.
 };
 
 // Returns the table that a foreign key names, or null.

@@ -149,6 +149,24 @@ TEST(MismatchedParentTest, GetsANewVersionWhenItsChildStartsToMatch) {
   EXPECT_TRUE(HasErrorCode(status, errors::kStaleSchema)) << status;
 }
 
+TEST(ExistingDefectTest, DoesNotPreventRenamingAndMovingItsColumn) {
+  SteppedDatabase database(2);
+  ASSERT_EQ(database
+                .Run("CREATE TABLE t (a INT, id INT PRIMARY KEY AUTO_INCREMENT, "
+                     "b INT DEFAULT (a + 1))")
+                .status(),
+            OkStatus());
+  catalog::Table table = *database.catalog()->FindTable("test", "t");
+  table.columns[2].default_expression = "(`id` + 1)";
+  ++table.version;
+  catalog::CatalogEditor editor(*database.catalog());
+  editor.PutTable(table);
+  database.Apply(editor);
+  EXPECT_EQ(database.Run("ALTER TABLE t RENAME COLUMN b TO c, DROP a").status(), OkStatus());
+  const Status status = database.Run("ALTER TABLE t ADD d INT DEFAULT (id + 1)").status();
+  EXPECT_TRUE(HasErrorCode(status, errors::kDefaultReadsAutoIncrement)) << status;
+}
+
 TEST(ComputedColumnTest, ReadsTheNewValuesOfItsInputs) {
   SteppedDatabase database(2);
   ASSERT_EQ(database.Run("CREATE TABLE t (id INT PRIMARY KEY, d TIME)").status(), OkStatus());
