@@ -32,6 +32,10 @@ withdrawal, and the client gets 1180; the model fails without this seal. If the 
 witness has a withdrawal, the transaction commits and is reported as in doubt. One combination stays undetected: no witness
 stored the withdrawal, and the aggregator also returns with a stale disk image from the same boot.
 
+A withdrawal was not the only way to revive a commit. The image of a crashed leaf can hold records that its successor has
+refused. The map knew where the successor's log began, but forgot that when the leaf caught up. It now keeps the last eight
+such positions of each copy.
+
 ## A gap in the logs
 
 A branch that stays prepared would block the repair of its table until an operator ends it. Committing it would overwrite

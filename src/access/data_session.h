@@ -137,7 +137,8 @@ class DataSession {
   // The holder is `partition` itself, unless that has a stale copy and another pair is available.
   // Raises the map counter `index_id` to 1 in the background, and in that case
   // kMoveRecordStorageId.
-  // Otherwise it returns nothing if the partition's disk has no room to spare for lineage entries.
+  // Otherwise it returns nothing if the partition's disk has no room to spare for key change
+  // records.
   virtual std::optional<MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
                                                              uint32_t index_id) = 0;
 

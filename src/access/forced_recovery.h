@@ -39,7 +39,7 @@ struct ReportedBranch {
   struct Write {
     std::string key;
     bool is_deletion = false;
-    std::optional<std::string> value;  // Also absent after the first 16 MiB of the branch.
+    std::optional<std::string> value;  // Absent above 1 MiB, and after 16 MiB of a branch.
   };
 
   Outcome outcome = Outcome::kCut;
@@ -59,6 +59,8 @@ struct RecoveryScope {
   std::vector<std::string> key_prefixes;
   // Stores branches durably. It can get a branch repeatedly.
   std::function<Status(std::vector<ReportedBranch>)> report_branches;
+  // Gets each table that keeps rows of a load which a forced partition may have lost.
+  std::function<void(TableId)> report_load;
 };
 
 // Used on a fiber of the master. Repeating any call is harmless.

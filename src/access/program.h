@@ -142,8 +142,8 @@ class PartitionAccess {
   virtual Status Put(std::string_view key, std::string_view value) = 0;
   virtual Status Delete(std::string_view key) = 0;
 
-  // Returns about the microseconds since 1970, or zero if the disk has no room to spare for lineage
-  // entries. Only for kWrite programs.
+  // Returns about the microseconds since 1970, or zero if the disk has no room to spare for key
+  // change records. Only for kWrite programs.
   virtual uint64_t CreateMoveTimestamp() { return 0; }
 
   // Returns whether TryIncrement() can succeed in this run.

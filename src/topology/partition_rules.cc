@@ -7,6 +7,17 @@
 namespace twinleaf::topology {
 namespace {
 
+// For a copy that has caught up.
+void RetireMissedPromotion(Copy* copy) {
+  constexpr int kMaxEarlierPromotionCount = 8;
+  auto& points = *copy->mutable_earlier_missed_promotions();
+  if (copy->missed_promotion().new_epoch() > (points.empty() ? 0 : points.rbegin()->new_epoch())) {
+    if (points.size() >= kMaxEarlierPromotionCount) points.DeleteSubrange(0, 1);
+    *points.Add() = copy->missed_promotion();
+  }
+  copy->clear_missed_promotion();
+}
+
 Copy* FindMutableCopy(NodeId node_id, Partition* partition) {
   return const_cast<Copy*>(FindCopy(*partition, node_id));
 }
@@ -158,7 +169,7 @@ void ConfirmCandidate(BootId boot_id, const PartitionChange& change, Copy* candi
   *former_primary->mutable_missed_promotion() = change.restart_point();
   candidate->set_in_sync(true);
   candidate->set_boot_id(boot_id);
-  candidate->clear_missed_promotion();
+  RetireMissedPromotion(candidate);
   SetPrimary(candidate->node_id(), partition);
   if (!change.is_uncompared()) return;
   RecordRestartPoint(change, partition);
@@ -226,7 +237,7 @@ bool ApplyPartitionChange(const PartitionChanges& request, const PartitionChange
       copy->set_in_sync(true);
       copy->set_boot_id(change.boot_id());
       copy->clear_missed_restart();
-      copy->clear_missed_promotion();
+      RetireMissedPromotion(copy);
       SetWitnessLogEpoch(0, partition);
       return true;
     case PartitionChange::DROP_COPY:
@@ -443,7 +454,11 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
     partition->set_unrepaired_epoch(missed_epoch);
   }
   survivor->set_in_sync(true);
-  if (partition->refusal() == Partition::DIVERGED_COPY) survivor->clear_missed_promotion();
+  if (partition->refusal() == Partition::DIVERGED_COPY) {
+    survivor->clear_missed_promotion();
+    survivor->clear_earlier_missed_promotions();
+    partition->set_has_lost_diverged_copy(true);
+  }
   survivor->set_boot_id(leaf.boot_id);
   SetPrimary(node_id, partition);
   partition->set_loss_epoch(partition->epoch());
@@ -472,6 +487,7 @@ bool IsSkippedEpoch(const Partition& partition, Epoch epoch) {
 bool EndRepair(Partition* partition) {
   if (partition->unrepaired_epoch() == 0) return false;
   partition->clear_unrepaired_epoch();
+  partition->clear_has_lost_diverged_copy();
   return true;
 }
 

@@ -94,6 +94,9 @@ std::string DescribeFinding(const DataLossReport& report, const LossSummary& los
           "Table {} keeps {} row changes of transactions {} that have lost their other parts; {} "
           "lists up to {} such changes",
           table_name, finding.row_count(), FormatInterval(loss), row_table, kMaxCutRowCount);
+    case Finding::CUT_LOAD:
+      return fmt::format("Table {} may keep only a part of the rows that were loaded {}",
+                         table_name, FormatInterval(loss));
     case Finding::IN_DOUBT_TRANSACTIONS:
       return finding.table_name().empty()
                  ? fmt::format("The outcome of transactions was in doubt; {} lists them", row_table)

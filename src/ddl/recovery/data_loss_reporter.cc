@@ -101,8 +101,13 @@ Status DataLossReporter::RecordCutTransactions() {
   TL_ASSIGN_OR_RETURN(const access::RecoveryScope scope, MakeScope());
   TL_ASSIGN_OR_RETURN(const std::vector<PartitionId> ids_with_gap,
                       resources_.data_client->GetForcedRecovery()->ReportCutTransactions(scope));
-  return UpdateReport([&](const Catalog&, CatalogEditor&, DataLossReport& report) {
+  return UpdateReport([&](const Catalog& catalog, CatalogEditor&, DataLossReport& report) {
     AddRowCounts(report);
+    for (const TableId id : loaded_table_ids_) {
+      if (const catalog::TablePointer table = catalog.FindTable(id)) {
+        FindOrAddFinding(report, Finding::CUT_LOAD, table->database, table->name);
+      }
+    }
     if (ids_with_gap.empty()) return;
     FindOrAddFinding(report, Finding::LOG_GAP, "", "")
         .mutable_partition_ids()
@@ -178,7 +183,8 @@ StatusOr<access::RecoveryScope> DataLossReporter::MakeScope() {
   TL_ASSIGN_OR_RETURN(const DataLossReport report, ReadReport());
   access::RecoveryScope scope{
       .available_partitions = ListServingPartitions(state_),
-      .report_branches = [this](const auto& branches) { return StoreBranches(branches); }};
+      .report_branches = [this](const auto& branches) { return StoreBranches(branches); },
+      .report_load = [this](TableId id) { loaded_table_ids_.insert(id); }};
   for (const DataLossReport::Interval& interval : report.intervals()) {
     scope.intervals.push_back({interval.partition_id(), interval.loss_epoch(),
                                interval.begin_timestamp(), interval.end_timestamp()});
@@ -187,6 +193,18 @@ StatusOr<access::RecoveryScope> DataLossReporter::MakeScope() {
   for (const auto& [id, table] : snapshot->catalog->tables()) {
     if (table->is_reference || table->database == kRecoveryDatabase) continue;
     tables_by_key_prefix_[execution::MakeKeyPrefix(table->GetPrimaryIndex().id)] = table;
+  }
+  // A transaction can have been cut before a rewrite gave its table another primary index.
+  for (const auto& [id, job] : snapshot->jobs) {
+    const catalog::TablePointer table = snapshot->catalog->FindTable(job.table_id());
+    if (table == nullptr || table->is_reference || !job.has_rewrite()) continue;
+    TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
+                        catalog::DecodeTable(job.rewrite().definition()));
+    const auto former = std::make_shared<catalog::Table>(*definition);
+    former->database = table->database;
+    former->name = table->name;
+    tables_by_key_prefix_.try_emplace(execution::MakeKeyPrefix(former->GetPrimaryIndex().id),
+                                      former);
   }
   for (const auto& [prefix, table] : tables_by_key_prefix_) scope.key_prefixes.push_back(prefix);
   return scope;
@@ -210,7 +228,8 @@ Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branch
     for (size_t index = 0; index < std::max<size_t>(branch.writes.size(), 1); ++index) {
       const catalog::Table* table =
           branch.writes.empty() ? nullptr : FindTableOfKey(branch.writes[index].key);
-      ++row_counts_[{is_cut ? Finding::CUT_TRANSACTIONS : Finding::IN_DOUBT_TRANSACTIONS, table}];
+      ++row_counts_[{is_cut ? Finding::CUT_TRANSACTIONS : Finding::IN_DOUBT_TRANSACTIONS,
+                     table == nullptr ? 0 : table->id}];
       if (is_cut && ++cut_row_count_ > kMaxCutRowCount) continue;
       const execution::StoredEntry entry = encoder.EncodeRow(branch, index, table);
       batch->PutEntry(entry);
@@ -248,19 +267,18 @@ StatusOr<catalog::TablePointer> DataLossReporter::FindOrCreateRowTable() {
 }
 
 void DataLossReporter::AddRowCounts(DataLossReport& report) const {
-  const auto add_counts = [&](const catalog::Table* table, const std::string& database,
-                              const std::string& name) {
+  const auto add_counts = [&](TableId id, const std::string& database, const std::string& name) {
     for (const Finding::Kind kind : {Finding::CUT_TRANSACTIONS, Finding::IN_DOUBT_TRANSACTIONS}) {
-      const auto count = row_counts_.find({kind, table});
+      const auto count = row_counts_.find({kind, id});
       if (count == row_counts_.end()) continue;
       Finding& finding = FindOrAddFinding(report, kind, database, name);
       finding.set_row_count(std::max(finding.row_count(), count->second));
     }
   };
   for (const auto& [prefix, table] : tables_by_key_prefix_) {
-    add_counts(table.get(), table->database, table->name);
+    add_counts(table->id, table->database, table->name);
   }
-  add_counts(nullptr, "", "");
+  add_counts(0, "", "");
 }
 
 }  // namespace twinleaf::ddl

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -69,8 +70,9 @@ class DataLossReporter {
   std::map<std::string, catalog::TablePointer> tables_by_key_prefix_;
   // Of the branches that this object has stored.
   absl::flat_hash_set<uint64_t> branch_hashes_;
-  std::map<std::pair<Finding::Kind, const catalog::Table*>, uint64_t> row_counts_;
+  std::map<std::pair<Finding::Kind, TableId>, uint64_t> row_counts_;
   uint64_t cut_row_count_ = 0;
+  std::set<TableId> loaded_table_ids_;
 };
 
 }  // namespace twinleaf::ddl

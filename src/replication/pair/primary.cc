@@ -398,11 +398,16 @@ topology::RestartPoint Primary::GetPromotionPoint() const {
 // this copy had were not applied.
 Lsn Primary::GetValidEndLsn() const {
   const topology::Partition& partition = context_->GetPartition(log_.id());
-  const topology::RestartPoint& point =
-      topology::FindCopy(partition, context_->local.node_id)->missed_promotion();
-  const LogPosition last = log_.last();
-  if (last.epoch >= point.new_epoch() || point.last_lsn() < log_.committed().lsn) return last.lsn;
-  return std::min(last.lsn, point.last_lsn());
+  const topology::Copy& copy = *topology::FindCopy(partition, context_->local.node_id);
+  Lsn end_lsn = log_.last().lsn;
+  const auto limit_end_lsn = [&](const topology::RestartPoint& point) {
+    if (log_.last().epoch < point.new_epoch() && point.last_lsn() >= log_.committed().lsn) {
+      end_lsn = std::min(end_lsn, point.last_lsn());
+    }
+  };
+  limit_end_lsn(copy.missed_promotion());
+  std::ranges::for_each(copy.earlier_missed_promotions(), limit_end_lsn);
+  return end_lsn;
 }
 
 void Primary::CutSupersededTail() {

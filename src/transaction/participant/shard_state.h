@@ -179,7 +179,7 @@ struct ShardState : EngineDependencies {
   absl::btree_map<PartitionId, std::shared_ptr<Partition>> partitions;
   io::LongWorkScheduler long_work{environment};
   BranchTable branches{&options, &long_work};
-  // The disk has no room to spare for lineage entries, unless a copy is stale.
+  // The disk has no room to spare for key change records, unless a copy is stale.
   bool is_low_on_space = false;
   MonotonicTime next_space_check_time;
   // The tables with rows so large that only a few threads at a time should read them.

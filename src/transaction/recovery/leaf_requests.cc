@@ -11,6 +11,8 @@ namespace twinleaf::transaction::recovery {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(20);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+constexpr int kMaxAttemptCount = 20;
 // Bounds the memory of their pages.
 constexpr size_t kMaxConcurrentScanCount = 16;
 
@@ -48,32 +50,43 @@ Status ReadAllPages(RecoveryClient& client, Requests waiting_requests,
   return OkStatus();
 }
 
+Requests RouteToPrimaries(const topology::ClusterMap& map, const Request& prototype,
+                          const PartitionEntries& entries) {
+  Requests requests;
+  for (const auto& [id, entry] : entries) {
+    const auto primary = id < map.partition_count() ? map.FindPrimary(id) : std::nullopt;
+    if (!primary) continue;
+    PartitionEntry& sent =
+        *requests.try_emplace(*primary, prototype).first->second.add_partitions();
+    sent = entry;
+    sent.set_id(id);
+    sent.set_epoch(map.GetPartition(id).epoch());
+  }
+  return requests;
+}
+
 }  // namespace
 
 StatusOr<Reply> AskPrimaries(RecoveryClient& client, Request::Kind kind, PartitionEntries entries,
                              std::span<const std::string> key_prefixes) {
-  const topology::ClusterMapPointer map = client.control().GetMap();
   const Request prototype = MakeRequest(kind, key_prefixes);
-  Requests requests;
-  for (auto& [id, entry] : entries) {
-    const auto primary = id < map->partition_count() ? map->FindPrimary(id) : std::nullopt;
-    if (!primary) return MakeError(errors::kRetryable, "partition {} has no primary", id);
-    entry.set_id(id);
-    entry.set_epoch(map->GetPartition(id).epoch());
-    *requests.try_emplace(*primary, prototype).first->second.add_partitions() = std::move(entry);
-  }
-  TL_ASSIGN_OR_RETURN(const Replies replies, SendToLeaves(client, std::move(requests)));
   Reply merged;
-  for (const auto& [endpoint, reply] : replies) {
-    merged.set_clock(std::max(merged.clock(), reply.clock()));
-    merged.mutable_partitions()->MergeFrom(reply.partitions());
-  }
-  const auto is_expected = [&entries](const PartitionEntry& entry) {
-    return entries.erase(entry.id()) != 0;
-  };
-  if (!std::ranges::all_of(merged.partitions(), is_expected) || !entries.empty() ||
-      merged.clock() > kMaxTimestamp) {
-    return MakeError(errors::kRetryable, "a leaf has sent a malformed answer to the recovery");
+  // In a large cluster, some partition is nearly always changing its primary after FORCE.
+  for (int attempt_count = 0; !entries.empty(); ++attempt_count) {
+    if (attempt_count == kMaxAttemptCount) {
+      return MakeError(errors::kRetryable, "partition {} does not answer the recovery",
+                       entries.begin()->first);
+    }
+    if (attempt_count > 0) io::SleepFiber(kRetryDelay);
+    Requests requests = RouteToPrimaries(*client.control().GetMap(), prototype, entries);
+    for (const auto& [endpoint, reply] :
+         client.SendRequests(rpc::Service::kRecovery, std::move(requests), kRequestTimeout)) {
+      if (reply.clock() > kMaxTimestamp) continue;
+      merged.set_clock(std::max(merged.clock(), reply.clock()));
+      for (const PartitionEntry& entry : reply.partitions()) {
+        if (entries.erase(entry.id()) != 0) *merged.add_partitions() = entry;
+      }
+    }
   }
   return merged;
 }

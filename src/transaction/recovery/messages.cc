@@ -31,6 +31,8 @@ bool MayContainCommit(const LostInterval& interval, const Transaction& commit) {
 }
 
 void AddWrites(std::string_view batch, const Request& request, Transaction& transaction) {
+  // The report must be able to store each value, whatever the nodes' memory limits.
+  constexpr size_t kMaxValueSize = size_t{1} << 20;
   constexpr size_t kMaxTotalValueSize = size_t{16} << 20;
   const auto& prefixes = request.key_prefixes();
   if (prefixes.empty()) return;
@@ -41,6 +43,7 @@ void AddWrites(std::string_view batch, const Request& request, Transaction& tran
     Transaction::Write& write = *transaction.add_writes();
     *write.mutable_key() = mutation.key;
     write.set_is_deletion(mutation.kind == storage::Mutation::Kind::kDelete);
+    if (mutation.value.size() > kMaxValueSize) return;
     total_value_size += mutation.value.size();
     if (!write.is_deletion() && total_value_size <= kMaxTotalValueSize) {
       *write.mutable_value() = mutation.value;

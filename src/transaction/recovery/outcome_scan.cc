@@ -51,6 +51,7 @@ bool OutcomeScan::ReadPage(Reply& page) {
     if (!page.has_more_pages() && !reader_->HasReachedEnd(id)) StartGap(partition);
     *page.add_partitions() = partition.results;
     partition.results.clear_transactions();
+    partition.results.clear_loaded_table_ids();
   }
   return true;
 }
@@ -79,17 +80,20 @@ void OutcomeScan::AddRecord(const storage::CommittedRecord& stored) {
   const StatusOr<std::optional<Record>> change = partition.decoder->AddRecord(stored.batch);
   if (!change.ok()) return StartGap(partition);
   if (*change && (*change)->type == RecordType::kCommitPrepared) AddCommit(**change, results);
+  if (record->type == RecordType::kIngest && MayBeCut(DescribeOutcome(*record))) {
+    for (const auto& table : record->tables) results.add_loaded_table_ids(table.table_id);
+  }
+}
+
+bool OutcomeScan::MayBeCut(const Transaction& commit) const {
+  return std::ranges::any_of(request_.filter().intervals(), [&](const LostInterval& interval) {
+    return MayContainCommit(interval, commit);
+  });
 }
 
 void OutcomeScan::AddCommit(const Record& commit, PartitionEntry& results) {
   Transaction outcome = DescribeOutcome(commit);
-  const auto may_contain_commit = [&](const LostInterval& interval) {
-    return MayContainCommit(interval, outcome);
-  };
-  if (commit.participants.size() == 1 ||
-      std::ranges::none_of(request_.filter().intervals(), may_contain_commit)) {
-    return;
-  }
+  if (commit.participants.size() == 1 || !MayBeCut(outcome)) return;
   AddWrites(commit.rows, request_, outcome);
   AddWrites(commit.counter_rows, request_, outcome);
   if (outcome.writes().empty() && !request_.key_prefixes().empty()) return;

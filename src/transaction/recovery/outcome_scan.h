@@ -30,6 +30,7 @@ class OutcomeScan {
   };
 
   void AddRecord(const storage::CommittedRecord& stored);
+  bool MayBeCut(const Transaction& commit) const;
   void AddCommit(const Record& commit, PartitionEntry& results);
   void StartGap(PartitionScan& partition) const;
 

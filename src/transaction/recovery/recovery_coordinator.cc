@@ -272,6 +272,9 @@ StatusOr<std::vector<PartitionId>> RecoveryCoordinator::ReportCutTransactions(
   TL_RETURN_IF_ERROR(ScanLogs(client_, forced_ids, filter, {}, add_surviving_branches).status());
 
   const auto report_page = [&](const Reply& page) {
+    for (const PartitionEntry& entry : page.partitions()) {
+      for (const TableId id : entry.loaded_table_ids()) scope.report_load(id);
+    }
     std::vector<ReportedBranch> branches;
     VisitTransactions(page, [&](PartitionId partition, const Transaction& commit) {
       std::set<PartitionId> lost_ids;

@@ -78,6 +78,7 @@ void RecoveryService::HandlePrimaryStarted(Partition& partition) {
       interval.set_partition_id(partition.id());
       interval.set_begin_timestamp(GetStoredTimestamp(partition, MetadataKind::kClosed));
     }
+    if (placement.has_lost_diverged_copy()) interval.clear_begin_timestamp();
     interval.set_loss_epoch(placement.loss_epoch());
     for (const BranchPointer& branch : shard_->branches.ListPartition(partition)) {
       branch->is_frozen = IsUndecided(branch);

@@ -115,6 +115,26 @@ TEST_F(ForcedTransactionTest, CommitRecordInARetainedLogCommitsTheForcedBranch) 
   EXPECT_EQ(Query("SELECT DISTINCT kind FROM information_schema.data_loss"), "lost_writes");
 }
 
+TEST_F(ForcedTransactionTest, BranchesStayFrozenIfTheForcedLeafRestartsBeforeTheirDecision) {
+  // The other pair would answer at once that it has no outcome, because it has the anchor.
+  lost_leaf_ = &FindLeafOfOtherPair();
+  stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
+  Execute("UPDATE t SET amount = 1");
+  const DiskImage image = stale_leaf_->disk().CaptureImage();
+  WriteLaterTransactions();
+  RestartPairWithImage(image);
+  cluster_->GetMaster().SetMapWithheld(true);
+  client_->SendQuery(GetForceStatement());
+  cluster_->RunFor(2s);
+  RestartNode(*stale_leaf_);
+  cluster_->RunFor(3s);
+  ASSERT_EQ(CountEvents("data_loss_accepted"), 1);
+  ASSERT_EQ(CountEvents("repair_warning"), 0);
+  cluster_->GetMaster().SetMapWithheld(false);
+  ASSERT_THAT(client_->ReadAnswer(), StartsWith("OK"));
+  EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "100");
+}
+
 // Only the anchor knows the participants of so wide a transaction, and its branches are staged.
 TEST_F(ForcedTransactionTest, WideStagedTransactionIsWholeOrAbsentOrReportedAsCut) {
   std::set<std::string> sums;
@@ -211,6 +231,36 @@ TEST_F(ForcedTransactionTest, WithdrawnCommitStaysAborted) {
     ForceImage(image);
     EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "0");
     EXPECT_EQ(ListFindings("in_doubt_transactions"), "");
+  }
+}
+
+// The image has prepare records that never reached the replica, which has then become the primary.
+TEST_F(ForcedTransactionTest, CommitThatASuccessorHasRefusedStaysAborted) {
+  for (const int later_failover_count : {0, 2}) {
+    StartWithTable(4);
+    const int first_id = FindId(*stale_leaf_, 1000);
+    std::string rows = fmt::format("({}, 0, 1)", first_id);
+    for (int id = first_id, count = 0; count < 8; ++count) {
+      id = FindId(*stale_leaf_, id + 1);
+      rows += fmt::format(", ({}, 0, 1)", id);
+    }
+    Execute("BEGIN");
+    Execute("INSERT INTO t VALUES " + rows);
+    cluster_->fabric().SetBlocked(stale_leaf_->name(), lost_leaf_->name(), true);
+    client_->SendQuery("COMMIT");
+    cluster_->RunFor(50ms);
+    stale_leaf_->LosePower();
+    const DiskImage image = stale_leaf_->disk().CaptureImage();
+    ASSERT_THAT(client_->ReadAnswer(), StartsWith("ERROR 1213"));
+    cluster_->fabric().Heal();
+    for (int count = 0; count <= later_failover_count; ++count) {
+      StopFirstLeaf();
+      cluster_->StartNode(*stale_leaf_);
+      ExpectHealthy();
+    }
+    Execute("UPDATE t SET tag = 0");
+    ForceImage(image);
+    EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "0") << later_failover_count;
   }
 }
 
@@ -332,6 +382,29 @@ TEST_F(ForcedTransactionTest, CutDeletionIsReportedWithItsKey) {
   Execute("ALTER TABLE twinleaf_recovery.force_1 ADD INDEX (commit_time)");
   ExpectConsistentEntries();
   Execute("DROP DATABASE twinleaf_recovery");
+}
+
+TEST_F(ForcedTransactionTest, CutTransactionIsReportedAfterARewriteOfThePrimaryKey) {
+  const int id = FindId(FindLeafOfOtherPair());
+  StopFirstLeaf();
+  Execute(fmt::format("DELETE FROM t WHERE id IN ({}, {})", id, FindId(*lost_leaf_)));
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (tag)");
+  Execute("RENAME TABLE t TO u");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT table_name, row_key FROM twinleaf_recovery.force_1 "
+                  "WHERE operation = 'delete'"),
+            fmt::format("u,`id` = {}", id));
+}
+
+TEST_F(ForcedTransactionTest, CutLoadIsReported) {
+  Execute("CREATE TABLE loaded (id INT PRIMARY KEY, body TEXT)");
+  std::string file;
+  for (int id = 0; id < 20000; ++id) file += fmt::format("{}\t{}\n", id, std::string(1000, 'x'));
+  client_->SetLocalFile(file);
+  StopFirstLeaf();
+  Execute("LOAD DATA LOCAL INFILE 'rows' INTO TABLE loaded");
+  ForceStaleLeaf();
+  EXPECT_EQ(ListFindings("cut_load"), "loaded");
 }
 
 TEST_F(ForcedTransactionTest, RowExistsOnceIfThePairIsLostAtAnyTimeAfterTheVoteForItsMove) {
