@@ -44,7 +44,9 @@ The engine asserts that no change is appended at or below the closed timestamp, 
 
 A clock that does not count from 1970 needs a generation above the time. Putting it above today's 51 bits leaves about a
 thousand generations, and a separate field doubles every comparison. With 47 bits of microseconds, today's timestamps are
-simply in generation 12, a generation lasts 4.5 years, and 65,000 remain. No stored timestamp changes.
+simply in generation 12, a generation lasts 4.5 years, and 65,000 remain. No stored timestamp changes. A test in generation
+65,000 found, under the undefined-behaviour sanitizer, that a difference of timestamps overflowed `Duration`. The repair after
+`FORCE` still reads the timestamps of moved rows as wall times; a clock with another origin must convert them.
 
 The ceiling makes each partition's timestamps increase across a restart of all nodes. Between partitions there is a window:
 if all wall clocks were set back, a leaf thread that was idle restarts up to 5 s below a busy one. Jumping ahead by 5 s at each

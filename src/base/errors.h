@@ -230,36 +230,29 @@ inline constexpr ErrorCode kRegexCharacterSetMismatch{3995, "HY000"};
 inline constexpr ErrorCode kIdleTimeout{4031, "HY000"};
 inline constexpr ErrorCode kMissingParentKey{6125, "HY000"};
 
-// Codes from 60000 control retries inside the cluster and never reach a client.
+// Codes from 60000 stay inside the cluster and never reach a client. access::RetryReason has 60003,
+// 60011, 60029, 60082 and the numbers from 60100.
 
 // A read that was restricted to memory needs the disk.
 inline constexpr ErrorCode kCacheMiss{60001, "HY000"};
 // A program was planned for a table version that a partition has fenced. Plan it again.
 inline constexpr ErrorCode kStaleSchema{60002, "HY000"};
-// The statement's snapshot is not consistent. Run the statement again.
-inline constexpr ErrorCode kRestartStatement{60003, "HY000"};
 // A compare-and-set change of the cluster map found another version.
 inline constexpr ErrorCode kVersionConflict{60004, "HY000"};
 inline constexpr ErrorCode kFileNotFound{60005, "HY000"};
 // The precondition of a mutation failed on a leaf. The message locates the mutation.
 inline constexpr ErrorCode kMutationRejected{60010, "HY000"};
-// A generated AUTO_INCREMENT value exists already. The message is that of error 1062.
-inline constexpr ErrorCode kGeneratedValueExists{60011, "HY000"};
 // The request was not started: the shard does not serve Reply::partitions[0] at present.
 inline constexpr ErrorCode kNotServing{60020, "HY000"};
 // The request may or may not have been applied.
 inline constexpr ErrorCode kInDoubt{60021, "HY000"};
 // Ends a BoundedRun that must be repeated. It never leaves the shard.
 inline constexpr ErrorCode kRunDeferred{60022, "HY000"};
-// Ends a wait for an exclusive lock, so that the program runs again with increments.
-inline constexpr ErrorCode kSharingAllowed{60029, "HY000"};
 // Ends an attempt without a verdict on its task. It never reaches a client.
 inline constexpr ErrorCode kLostAttempt{60070, "HY000"};
 inline constexpr ErrorCode kDuplicateRunEntry{60080, "HY000"};
 // See RowStore::Apply().
 inline constexpr ErrorCode kIngestionPending{60081, "HY000"};
-// Internal: plan and run the statement again after a short delay.
-inline constexpr ErrorCode kTableIsLoading{60082, "HY000"};
 // The disk has no room for the new copy of a PartitionLoader. The store is unchanged.
 inline constexpr ErrorCode kNoSpaceForCopy{60083, "HY000"};
 

@@ -695,7 +695,8 @@ class TableRepair {
     const auto test_expiry = [&](const Entries& marks, RepairTransaction&) -> Status {
       for (const StoredEntry& mark : marks) {
         TL_ASSIGN_OR_RETURN(const auto record, execution::KeyChangeRecord::Decode(mark.value));
-        has_expired_records |= WallTime(std::chrono::microseconds(record.timestamp)) > loss_time;
+        has_expired_records |= std::cmp_greater(
+            record.timestamp, loss_time.time_since_epoch() / std::chrono::microseconds(1));
       }
       return OkStatus();
     };

@@ -483,7 +483,7 @@ void Router::AnnounceClock() {
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
   // Restarted leaves continue from different timestamps, so the clock can jump again at once.
   if (clock_announcement_time_ > now - kClockAnnouncementPeriod &&
-      std::chrono::microseconds(clock_.latest() - announced_timestamp_) <=
+      SubtractTimestamps(clock_.latest(), announced_timestamp_) <=
           std::chrono::ceil<std::chrono::microseconds>((now - clock_announcement_time_) * 9 / 8 +
                                                        kMaxUnannouncedLead)) {
     return;

@@ -122,7 +122,7 @@ void ShardState::AdvanceClock(const Partition& partition) {
   const Timestamp now = clock.CreateTimestamp();
   if (now >= ceiling) return;
   const Duration delay = std::min<Duration>(
-      std::chrono::microseconds(ceiling - now),
+      SubtractTimestamps(ceiling, now),
       partition.start_time() + kMaxCeilingLead - environment.clock->GetMonotonicTime());
   if (delay > Duration::zero()) io::SleepFiber(delay);
   clock.ObserveTimestamp(ceiling);

@@ -1,7 +1,11 @@
 #ifndef TWINLEAF_TRANSACTION_PROTOCOL_TIMESTAMP_H_
 #define TWINLEAF_TRANSACTION_PROTOCOL_TIMESTAMP_H_
 
+#include <algorithm>
+#include <chrono>
 #include <cstdint>
+
+#include "base/time.h"
 
 namespace twinleaf::transaction {
 
@@ -18,6 +22,13 @@ inline constexpr int kGenerationBitCount = 16;
 // The highest bit stays free, so that adding a duration to a valid timestamp cannot overflow.
 inline constexpr Timestamp kMaxTimestamp =
     (Timestamp{1} << (kGenerationBitCount + kMicrosecondBitCount)) - 1;
+
+// Returns the time from `earlier` to `later`, but at most a year: the distance between two
+// generations can exceed the range of Duration.
+inline Duration SubtractTimestamps(Timestamp later, Timestamp earlier) {
+  constexpr Timestamp kMaxDifference = std::chrono::years(1) / std::chrono::microseconds(1);
+  return std::chrono::microseconds(std::min(later - earlier, kMaxDifference));
+}
 
 }  // namespace twinleaf::transaction
 
