@@ -37,6 +37,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Failover time](design/failover-time.md)
 - [Failure detection](design/failure-detection.md)
 - [Fewer partitions and rounds for each read](design/fan-out.md)
+- [A takeover fences all witnesses](design/fence-quorum.md)
 - [Deciding and reporting transactions after FORCE](design/forced-transactions.md)
 - [Heavy clients](design/heavy-clients.md)
 - [The host's environment](design/host-environment.md)
@@ -95,6 +96,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
+- [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)

@@ -1,6 +1,6 @@
 /*
  * Recovery from the witnesses' records (docs/internals/replication.md), for one partition with two
- * leaves and three witnesses. Leaf 0 is the only in-sync copy, and leaf 1 is stale.
+ * leaves and up to three witnesses. Leaf 0 is the only in-sync copy, and leaf 1 is stale.
  *
  * Properties: a primary that answers has every write that a client has heard of, and none that a
  * client was told had failed. An in-sync copy with its own disk can always restart.
@@ -15,6 +15,9 @@
  */
 #ifndef LAST_EPOCH /* The first is 0. */
 #define LAST_EPOCH 2
+#endif
+#ifndef WITNESS_COUNT
+#define WITNESS_COUNT 3
 #endif
 #ifndef HAS_STALE_DISK
 #define HAS_STALE_DISK 1
@@ -33,8 +36,15 @@
 #define WRITE_RECORD(e) (2 << 2 * (e))
 #define ALL_WRITES 170
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define IS_MAJORITY(mask) ((mask) == 3 || (mask) >= 5)
 #define NOBODY 2
+#define ALL_WITNESSES ((1 << WITNESS_COUNT) - 1)
+#if WITNESS_COUNT == 3
+#define IS_WRITE_QUORUM(mask) ((mask) == 3 || (mask) >= 5)
+#define IS_READ_QUORUM(mask) IS_WRITE_QUORUM(mask)
+#else
+#define IS_WRITE_QUORUM(mask) ((mask) != 0)
+#define IS_READ_QUORUM(mask) ((mask) == ALL_WITNESSES)
+#endif
 
 mtype = {IDLE, ASKING, SEALED, PRIMARY};
 
@@ -64,10 +74,13 @@ typedef Witness {
 Leaf leaves[2];
 Witness witnesses[3];
 byte voter_fence;
+byte epoch_at_boot; /* Of the first witness. */
 
 byte map_epoch;
 byte in_sync_id = 0;
 byte candidate_id = NOBODY;
+bool has_refusal; /* The in-sync leaf has restarted, and has reported that it does not serve. */
+bool had_refusal; /* At the last nomination. */
 
 /* Only the assertions and the bounds use these. */
 byte reported_writes;
@@ -102,18 +115,29 @@ inline begin_epoch() {
 inline begin_recovery() {
   begin_epoch();
   candidate_id = (in_sync_id == id -> NOBODY : id);
+  had_refusal = has_refusal && candidate_id == id;
   begin_role(ASKING)
 }
+
+#ifdef NO_EPOCH_AT_BOOT
+#define IS_EPOCH_CURRENT(w) true
+#else
+#define IS_EPOCH_CURRENT(w) (w != 0 || me.epoch >= epoch_at_boot)
+#endif
 
 inline acknowledge(w, end) {
   witnesses[w].position = MAX(witnesses[w].position, end);
 #ifdef NO_VERIFICATION_AT_LOG_END
-  witnesses[w].is_verified = true;
+  witnesses[w].is_verified = witnesses[w].is_verified || IS_EPOCH_CURRENT(w);
 #else
-  witnesses[w].is_verified = witnesses[w].is_verified || end == me.log;
+  witnesses[w].is_verified = witnesses[w].is_verified || (IS_EPOCH_CURRENT(w) && end == me.log);
 #endif
-  me.acknowledged[w] = MAX(me.acknowledged[w], end);
-  me.lease_mask = me.lease_mask | 1 << w
+  if
+  :: WITNESS_COUNT != 2 || IS_EPOCH_CURRENT(w) ->
+    me.acknowledged[w] = MAX(me.acknowledged[w], end);
+    me.lease_mask = me.lease_mask | 1 << w
+  :: else
+  fi
 }
 
 inline ask_witness(w) {
@@ -165,14 +189,30 @@ inline replay_records() {
 #if defined(NO_READ_QUORUM)
 #define HAS_READ_QUORUM (me.answer_mask != 0)
 #elif defined(NO_VERIFICATION)
-#define HAS_READ_QUORUM IS_MAJORITY(me.answer_mask)
+#define HAS_READ_QUORUM IS_READ_QUORUM(me.answer_mask)
 #else
-#define HAS_READ_QUORUM (IS_MAJORITY(me.verified_mask) || me.answer_mask == 7 || \
-                         (in_sync_id == id && IS_MAJORITY(me.answer_mask)))
+#define HAS_READ_QUORUM (IS_READ_QUORUM(me.verified_mask) || me.answer_mask == 7 || \
+                         (in_sync_id == id && IS_READ_QUORUM(me.answer_mask)))
 #endif
 
-#ifdef NO_WRITE_QUORUM
+#if defined(NO_FENCE_ON_ALL_WITNESSES)
+#define CAN_FENCE_RUNNING_PRIMARY (WITNESS_COUNT > 1)
+#elif defined(NO_SECOND_FENCE)
+#define CAN_FENCE_RUNNING_PRIMARY (me.answer_mask == ALL_WITNESSES)
+#else
+#define CAN_FENCE_RUNNING_PRIMARY (me.answer_mask == ALL_WITNESSES && WITNESS_COUNT > 1)
+#endif
+#ifdef NO_REFUSAL_BEFORE_FENCE
+#define HAS_PRIMARY_ENDED has_refusal
+#else
+#define HAS_PRIMARY_ENDED had_refusal
+#endif
+#define HAS_FENCE_QUORUM (in_sync_id == id || HAS_PRIMARY_ENDED || CAN_FENCE_RUNNING_PRIMARY)
+
+#if defined(NO_WRITE_QUORUM)
 #define WITNESSED me.acknowledged[0]
+#elif WITNESS_COUNT < 3
+#define WITNESSED (me.acknowledged[0] | me.acknowledged[1])
 #else
 #define WITNESSED (me.acknowledged[0] & me.acknowledged[1] | \
                    me.acknowledged[2] & (me.acknowledged[0] | me.acknowledged[1]))
@@ -193,7 +233,7 @@ inline replay_records() {
 #ifdef NO_LEASE
 #define HAS_LEASE true
 #else
-#define HAS_LEASE (IS_MAJORITY(me.lease_mask) || me.has_voter_lease)
+#define HAS_LEASE (IS_WRITE_QUORUM(me.lease_mask) || me.has_voter_lease)
 #endif
 
 #ifdef NO_SYNC_BEFORE_POSITION
@@ -217,7 +257,7 @@ inline advance_primary() {
   fi
 }
 
-#define IS_ACCEPTED(w) (me.role == PRIMARY && me.epoch >= witnesses[w].fence)
+#define IS_ACCEPTED(w) (w < WITNESS_COUNT && me.role == PRIMARY && me.epoch >= witnesses[w].fence)
 #define WITNESS_STEPS(w) \
   :: d_step { IS_ACCEPTED(w) -> \
               witnesses[w].records = witnesses[w].records | me.log; \
@@ -227,7 +267,8 @@ inline advance_primary() {
               acknowledge(w, me.disk); advance_primary() } \
   :: d_step { w >= 3 - FULL_WITNESS_COUNT && IS_ACCEPTED(w) -> \
               acknowledge(w, PUBLISHED_POSITION); advance_primary() } \
-  :: d_step { me.role == ASKING && (me.answer_mask & 1 << w) == 0 -> ask_witness(w) }
+  :: d_step { me.role == ASKING && (ALL_WITNESSES & ~me.answer_mask & 1 << w) != 0 -> \
+              ask_witness(w) }
 
 proctype run_leaf(byte id) {
 end:
@@ -242,12 +283,16 @@ end:
        me.disk = me.disk & EMPTY_RECORD(0);
        begin_recovery()
      }
-  :: d_step { me.role == ASKING && HAS_READ_QUORUM -> replay_records() }
+  :: d_step { map_epoch < LAST_EPOCH && in_sync_id == id -> has_refusal = true; begin_role(IDLE) }
+  :: d_step { me.role == ASKING && HAS_READ_QUORUM && HAS_FENCE_QUORUM -> replay_records() }
   :: d_step { /* The master's compare-and-set. */
 #ifdef NO_EPOCH_COMPARISON
        me.role == SEALED ->
 #else
        me.role == SEALED && me.epoch == map_epoch ->
+#endif
+#ifndef NO_END_OF_REFUSAL
+       has_refusal = false;
 #endif
        in_sync_id = id;
        candidate_id = NOBODY;
@@ -278,10 +323,7 @@ end:
     witnesses[0].position = 0;
     witnesses[0].records = 0;
     witnesses[0].is_verified = false;
-#ifdef NO_EPOCH_AT_BOOT
-    witnesses[0].fence = 0
-#else
-    witnesses[0].fence = map_epoch
-#endif
+    witnesses[0].fence = 0;
+    epoch_at_boot = map_epoch
   }
 }

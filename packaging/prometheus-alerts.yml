@@ -14,8 +14,8 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} partitions have only one in-sync copy"
-      - alert: TwinleafWitnessLogFull
-        expr: max by (job) (twinleaf_partitions_witness_log_full) > 0
+      - alert: TwinleafWitnessLogGap
+        expr: max by (job) (twinleaf_partitions_witness_log_gap) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} partitions have acknowledged writes on only one disk"

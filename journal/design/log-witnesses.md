@@ -75,13 +75,7 @@ full witnesses did not finish in 40 s. All 16 removals of a safeguard give a vio
 
 ## Limits
 
-- **A restarted witness counts later than before.** It may have forgotten a fence, so it counts only once it has the
-  epoch from the master or a quorum of voters, or together with all other witnesses. Suppose that one witness is down,
-  another has restarted, and there is no quorum of voters. The solo leaf now stops until a node returns; it used to
-  continue. It cannot distinguish this from a takeover that fenced exactly those two witnesses. Fencing all three would
-  remove the case, but then one failed witness would prevent every takeover.
-- **A single witness is trusted after its restart**, because a cluster with one aggregator could otherwise not restart
-  that aggregator while a leaf is down. If that witness returns with an image from before a takeover, and reaches the
-  replaced primary but not its successor, the replaced primary serves again.
+- The first version fenced two of three witnesses, and weakened promises 4 and 6. A takeover now
+  [fences all witnesses](fence-quorum.md). The model's figures above are from before that change.
 - With one aggregator and two leaves, both leaves are voters. The loss of the solo leaf then leaves no master, and
   needs a forced election and `FORCE`. That loses no write.

@@ -287,9 +287,9 @@ std::optional<EventText> FindReportedEvent(NodeId requester_id,
   }
   if (change.kind() == topology::PartitionChange::REPORT_WITNESS_LOG_GAP &&
       partition.has_witness_log_gap()) {
-    return EventText("witness_log_full",
-                     "too few witnesses have room for records, so new writes are only on this "
-                     "leaf's disk; restore a second copy");
+    return EventText("witness_log_gap",
+                     "witnesses are full or have failed, so some writes are only on this leaf's "
+                     "disk; restore a second copy");
   }
   return std::nullopt;
 }

@@ -54,9 +54,9 @@ void MetricSet::AddClusterMetrics(const topology::ClusterStatus& status) {
            status.CountUnavailablePartitions());
   AddGauge("partitions_single_copy", "Partitions that serve with one copy.",
            status.CountSingleCopyPartitions());
-  AddGauge("partitions_witness_log_full",
-           "Partitions with acknowledged writes that only one leaf has, because the witnesses had "
-           "no room.",
+  AddGauge("partitions_witness_log_gap",
+           "Partitions with acknowledged writes that only one leaf has, because witnesses were "
+           "full or have failed.",
            std::ranges::count_if(state.partitions(), &topology::Partition::has_witness_log_gap));
   AddGauge("partitions_unsettled", "Partitions whose copies are not where they belong.",
            topology::CountUnsettledPartitions(state));

@@ -65,4 +65,4 @@ def fill_witnesses(run: Experiment, log_limit_bytes: int) -> None:
             time.sleep(STALL_SECONDS)
             run.restart_outage_clock()
             cluster.start_node(solo_leaf)
-        expect_event(run, "witness_log_full", solo_leaf)
+        expect_event(run, "witness_log_gap", solo_leaf)

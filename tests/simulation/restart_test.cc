@@ -1018,8 +1018,7 @@ TEST_F(WitnessTest, OnlyCopyCommitsAfterItsWitnessesRestartWithoutAMaster) {
   }
 }
 
-// The restarted witness may have lost the fence of a takeover that only the missing one knows of.
-TEST_F(WitnessTest, RestartedWitnessCountsOnlyWithAQuorumOfVotersOrAllWitnesses) {
+TEST_F(WitnessTest, RestartedWitnessCountsWithoutAQuorumOfVoters) {
   StartPair({.aggregator_count = 3, .leaf_count = 2});
   SetElectionManual(true);
   DropPartner();
@@ -1028,8 +1027,7 @@ TEST_F(WitnessTest, RestartedWitnessCountsOnlyWithAQuorumOfVotersOrAllWitnesses)
   cluster_->RunFor(2s);
   cluster_->StartNode(cluster_->GetAggregator(1));
   cluster_->RunFor(2s);
-  EXPECT_EQ(GetErrorCode(RunStep({Step::Kind::kAdd, 0, "counter", "1"}, 2).status()),
-            errors::kRetryable);
+  WriteEveryPartition(2);
   cluster_->StartNode(cluster_->GetAggregator(0));
   ExpectServiceWithin(2s);
 }
@@ -1052,9 +1050,9 @@ TEST_F(WitnessTest, OnlyCopyAnswersReadsWithoutWitnessesAndWithoutAMaster) {
 
 TEST_F(FullWitnessRestartTest, WritesContinueWithAnEvent) {
   StartPair();
-  EXPECT_EQ(CountEvents("witness_log_full"), 0);
+  EXPECT_EQ(CountEvents("witness_log_gap"), 0);
   DropPartner();
-  EXPECT_GT(CountEvents("witness_log_full"), 0);
+  EXPECT_GT(CountEvents("witness_log_gap"), 0);
 }
 
 }  // namespace

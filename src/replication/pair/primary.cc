@@ -21,6 +21,7 @@ Primary::Primary(ShardContext* context, CopyState* copy)
       start_time_(context->GetTime()),
       start_map_version_(context->control->GetMap()->version()),
       witnesses_(context->witnesses, &log_),
+      gap_detector_(context->witnesses, &log_),
       lease_timer_(context->environment.loop) {
   FollowMap(context_->GetPartition(log_.id()));
   if (!is_boot_confirmed_) {
@@ -132,6 +133,9 @@ void Primary::HandleTick() {
   if (IsStarted() && (witnesses_.HasWitnessLog() || context_->witnesses->IsRefreshTick())) {
     PublishPosition(log_.committed());
   }
+  if (IsStarted() && witnesses_.HasWitnessLog() && context_->witnesses->IsRefreshTick()) {
+    gap_detector_.StartCheck(*context_->control->GetMap());
+  }
 }
 
 void Primary::UpdateBlockedState() {
@@ -206,8 +210,9 @@ void Primary::AdvanceWitnesses(topology::PartitionChanges* request) {
   // An only copy cannot start without witnesses, and any record of its tail may be committed.
   if (!is_boot_confirmed_ || (!IsStarted() && !is_only_copy_)) return;
   const topology::Partition& partition = context_->GetPartition(log_.id());
-  if (witnesses_.HasWitnessLog() && gap_log_epoch_ == partition.witness_log_epoch() &&
-      !partition.has_witness_log_gap()) {
+  if (const Epoch log_epoch = partition.witness_log_epoch();
+      log_epoch != 0 && !partition.has_witness_log_gap() &&
+      (gap_log_epoch_ == log_epoch || gap_detector_.HasGap(log_epoch))) {
     AddChange(*context_, log_.id(), PartitionChange::REPORT_WITNESS_LOG_GAP, 0, request);
   }
   const LogPosition started_position = witnesses_.HasWitnessLog()

@@ -8,6 +8,7 @@
 #include "replication/pair/replica_stream.h"
 #include "replication/restart/restart_verifier.h"
 #include "replication/shard_context.h"
+#include "replication/witness/gap_detector.h"
 #include "replication/witness/witness_quorum.h"
 
 namespace twinleaf::replication {
@@ -108,8 +109,9 @@ class Primary {
       forced_replay_;  // Present from FORCE to the report of its loss point.
   std::optional<topology::PartitionChange> loss_point_change_;
   WitnessQuorum witnesses_;
-  Epoch gap_log_epoch_ =
-      0;  // The last witness log that lacks a record which this object committed.
+  GapDetector gap_detector_;
+  // The last witness log that had no room for a record which this object committed.
+  Epoch gap_log_epoch_ = 0;
   bool is_lease_awaited_ = false;
   bool is_blocked_ = false;
   io::Timer lease_timer_;

@@ -86,6 +86,10 @@ Candidate::Verdict Candidate::VerifyTarget(MonotonicTime poll_time) {
                                                       : !replay_.HasReadQuorum()) {
     return ReportObstacle("too few of its witnesses answer, or they have restarted");
   }
+  if (!replay_.HasFenceQuorum()) {
+    return ReportObstacle(
+        "the primary may still run, and fencing it needs all witnesses, and at least two");
+  }
   if (!replay_.CanReachTarget()) return ReportObstacle("its witnesses lack records");
   if (!context_->aggregators->PollWithTimeout(poll_time)) return Verdict::kUndecided;
   const LogPosition target = replay_.GetTarget();

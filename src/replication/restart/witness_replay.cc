@@ -85,9 +85,16 @@ bool WitnessReplay::HasVerifiedQuorum() const {
          CountAnswers(ids) > quorum_size;
 }
 
+bool WitnessReplay::HasFenceQuorum() const {
+  // A primary that ends after a fence may have committed more once that fence was lost.
+  if (fence_epoch_ == 0 ? HasPrimaryEnded() : had_primary_ended_) return HasReadQuorum();
+  const NodeIds& ids = GetPartition().witness_ids();
+  return CountAnswers(ids) >= GetFenceQuorumSize(ids.size());
+}
+
 bool WitnessReplay::HasFencedLease() const {
   const NodeIds& voter_ids = GetPartition().lease_voter_ids();
-  return HasReadQuorum() &&
+  return HasFenceQuorum() &&
          voter_ids.size() - CountAnswers(voter_ids) < GetMajoritySize(voter_ids.size());
 }
 

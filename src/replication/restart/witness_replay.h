@@ -33,7 +33,10 @@ class WitnessReplay {
   bool HasReadQuorum() const;
   // Returns whether that also holds without a witness whose disk is stale.
   bool HasVerifiedQuorum() const;
-  // Returns whether the answers include one from each quorum that can grant a lease.
+  // Returns whether a fence on the witnesses that have answered stops the primary, even if one of
+  // them returns with a stale disk.
+  bool HasFenceQuorum() const;
+  // Returns whether the answers also include one from each majority of the lease voters.
   bool HasFencedLease() const;
 
   WitnessState GetMergedState() const;
@@ -61,6 +64,10 @@ class WitnessReplay {
   };
 
   const topology::Partition& GetPartition() const { return context_->GetPartition(log_->id()); }
+  // Only a later boot reports a refusal, and that boot cannot serve without a new epoch.
+  bool HasPrimaryEnded() const {
+    return GetPartition().refusal() != topology::Partition::NO_REFUSAL;
+  }
   void QuerySource(NodeId node_id);
   void SetSummary(NodeId node_id, std::optional<WitnessSummary> summary);
   size_t CountAnswers(const NodeIds& node_ids, bool must_be_verified = false) const;
@@ -74,6 +81,7 @@ class WitnessReplay {
   ShardContext* context_;
   PartitionLog* log_;
   const Epoch fence_epoch_;
+  const bool had_primary_ended_ = HasPrimaryEnded();  // Before the first query.
   Epoch log_epoch_ = 0;  // Of the witness log that `sources_` describes.
   std::map<NodeId, Source> sources_;
   RecordRangeSet records_;        // Of all sources.

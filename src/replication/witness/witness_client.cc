@@ -95,24 +95,56 @@ void WitnessClient::QueueRecords(NodeId witness_id, Link& link, Progress& progre
   }
 }
 
+void WitnessClient::RequestLease(NodeId node_id, PartitionId partition, Epoch epoch) {
+  Link& link = links_[node_id];
+  if (link.is_failed || std::exchange(link.partitions[partition].is_lease_requested, true)) return;
+  if (link.queued_lease_requests.empty()) {
+    environment_.loop->DeferFlush([this, node_id] { SendLeaseRequests(node_id); });
+  }
+  ByteWriter writer(&link.queued_lease_requests);
+  writer.WriteVarint(partition);
+  writer.WriteVarint(epoch);
+}
+
+void WitnessClient::SendLeaseRequests(NodeId node_id) {
+  Link& link = links_[node_id];
+  const std::string requests = std::exchange(link.queued_lease_requests, {});
+  if (requests.empty()) return;
+  if (!link.lease_request_tick) link.lease_request_tick = tick_count_;
+  transport_->Send({node_id, kWitnessShard}, rpc::Service::kWitness, [&](ByteWriter& writer) {
+    WriteRequestHeader(WitnessMessageKind::kLease, writer);
+    writer.WriteRaw(requests);
+  });
+}
+
+void WitnessClient::WriteRequestHeader(WitnessMessageKind kind, ByteWriter& writer) const {
+  writer.WriteFixed(kind);
+  writer.WriteFixed<int64_t>(environment_.clock->GetMonotonicTime().time_since_epoch().count());
+}
+
 bool WitnessClient::IsLagging(NodeId witness_id) const {
   const auto link = links_.find(witness_id);
   return IsSuspected(witness_id) ||
          (link != links_.end() && link->second.unanswered_count >= kLaggingUnansweredCount);
 }
 
-const WitnessClient::Answer* WitnessClient::FindAnswer(NodeId witness_id,
-                                                       PartitionId partition) const {
+const WitnessAnswer* WitnessClient::FindAnswer(NodeId witness_id, PartitionId partition) const {
   const auto link = links_.find(witness_id);
   if (link == links_.end()) return nullptr;
   const auto progress = link->second.partitions.find(partition);
   if (progress == link->second.partitions.end()) return nullptr;
-  const std::optional<Answer>& answer = progress->second.answer;
+  const std::optional<WitnessAnswer>& answer = progress->second.answer;
   return answer ? &*answer : nullptr;
+}
+
+const WitnessClient::Lease* WitnessClient::FindLease(NodeId node_id, PartitionId partition) const {
+  const auto lease = leases_.find({node_id, partition});
+  return lease == leases_.end() ? nullptr : &lease->second;
 }
 
 void WitnessClient::ForgetPartition(PartitionId partition) {
   for (auto& [witness_id, link] : links_) {
+    leases_.erase({witness_id, partition});
     link.partitions.erase(partition);
     std::erase(link.queued_partitions, partition);
     std::erase(link.congested_partitions, partition);
@@ -141,8 +173,20 @@ void WitnessClient::HandleTick() {
     ScheduleFlush(link);
     for (auto& [id, progress] : link.partitions) {
       if (IsRefreshTick() || progress.requested.log_epoch != 0) progress.is_requested = false;
+      progress.is_lease_requested = false;
     }
-    if (link.unanswered_count == 0) continue;
+    if (tick_count_ - link.lease_request_tick.value_or(tick_count_) >= kReconnectTickCount &&
+        link.unanswered_count == 0) {
+      transport_->CloseLink({witness_id, kWitnessShard});
+    }
+    if (link.unanswered_count == 0) {
+      // Even without updates, the reply shows that the node is back.
+      if (LacksWitnesses() && IsSuspected(witness_id) &&
+          !topology::MakeLeafLookup(control_->GetMap()->state())(witness_id).is_down) {
+        SendQueuedUpdates(witness_id, link);
+      }
+      continue;
+    }
     // A large record gets more time.
     const int late_tick_count =
         ++link.silent_tick_count - static_cast<int>(link.unanswered_size / kMaxUnansweredSize);
@@ -172,8 +216,7 @@ void WitnessClient::SendQueuedUpdates(NodeId witness_id, Link& link) {
   link.is_flush_due = false;
   ++link.unanswered_count;
   transport_->Send({witness_id, kWitnessShard}, rpc::Service::kWitness, [&](ByteWriter& writer) {
-    writer.WriteFixed(WitnessMessageKind::kUpdate);
-    writer.WriteFixed<int64_t>(environment_.clock->GetMonotonicTime().time_since_epoch().count());
+    WriteRequestHeader(WitnessMessageKind::kUpdate, writer);
     const size_t start_size = writer.output()->size();
     for (const PartitionId id : link.queued_partitions) {
       Progress& progress = link.partitions.at(id);
@@ -192,29 +235,39 @@ void WitnessClient::SendQueuedUpdates(NodeId witness_id, Link& link) {
 
 void WitnessClient::HandleMessage(const rpc::Message& message) {
   ByteReader reader(message.payload);
-  switch (reader.ReadFixed<WitnessMessageKind>()) {
-    case WitnessMessageKind::kUpdateReply:
-      return HandleUpdateReply(message.sender, reader);
-    case WitnessMessageKind::kQueryReply:
-      return reader_.HandleReply(reader.remaining());
-    default:
-      transport_->CloseLink(message.sender);
+  const auto kind = reader.ReadFixed<WitnessMessageKind>();
+  if (kind == WitnessMessageKind::kQueryReply) return reader_.HandleReply(reader.remaining());
+  if (kind != WitnessMessageKind::kUpdateReply && kind != WitnessMessageKind::kLeaseReply) {
+    return transport_->CloseLink(message.sender);
   }
-}
-
-void WitnessClient::HandleUpdateReply(rpc::Endpoint sender, ByteReader& reader) {
   if (reader.ReadFixed<BootId>() != transport_->GetBootId()) return;
   const MonotonicTime request_time{Duration(reader.ReadFixed<int64_t>())};
-  if (request_time > environment_.clock->GetMonotonicTime()) return transport_->CloseLink(sender);
-  Link& link = links_[sender.node_id];
+  if (request_time > environment_.clock->GetMonotonicTime()) {
+    reader.MarkFailed();
+  } else if (kind == WitnessMessageKind::kUpdateReply) {
+    HandleUpdateReply(message.sender.node_id, request_time, reader);
+  } else {
+    HandleLeaseReply(message.sender.node_id, request_time, reader);
+  }
+  if (!reader.ok()) transport_->CloseLink(message.sender);
+}
+
+void WitnessClient::HandleUpdateReply(NodeId witness_id, MonotonicTime request_time,
+                                      ByteReader& reader) {
+  Link& link = links_[witness_id];
   // The request may have been sent on an earlier link.
   link.unanswered_size -= std::min<size_t>(link.unanswered_size, reader.ReadVarint());
   link.unanswered_count = std::max(link.unanswered_count - 1, 0);
   link.silent_tick_count = 0;
+  if (LacksWitnesses() && IsSuspected(witness_id) &&
+      environment_.clock->GetMonotonicTime() < request_time + kTickPeriod) {
+    suspicion_end_ticks_[witness_id] = tick_count_;
+  }
   if (link.is_flush_due) ScheduleFlush(link);
   while (!reader.empty()) {
-    Answer answer{ReadWitnessAnswer(reader), request_time};
-    if (!reader.ok()) return transport_->CloseLink(sender);
+    WitnessAnswer answer = ReadWitnessAnswer(reader);
+    if (!reader.ok()) return;
+    RecordLease(witness_id, answer.entry.partition, {request_time, answer.is_epoch_current});
     Progress& progress = link.partitions[answer.entry.partition];
     if (answer.refuses_records) progress.next_lsn = 0;
     if (progress.answer)
@@ -231,9 +284,30 @@ void WitnessClient::HandleUpdateReply(rpc::Endpoint sender, ByteReader& reader) 
     std::ranges::rotate(ids, ids.begin() + 1);
 }
 
+void WitnessClient::HandleLeaseReply(NodeId node_id, MonotonicTime request_time,
+                                     ByteReader& reader) {
+  links_[node_id].lease_request_tick.reset();
+  while (!reader.empty()) {
+    const auto partition = static_cast<PartitionId>(reader.ReadVarint());
+    const bool is_epoch_current = reader.ReadBool();
+    if (!reader.ok()) return;
+    RecordLease(node_id, partition, {request_time, is_epoch_current});
+    handler_(partition, Event::kAnswer);
+  }
+}
+
+void WitnessClient::RecordLease(NodeId node_id, PartitionId partition, Lease lease) {
+  Lease& latest = leases_[{node_id, partition}];
+  if (lease.request_time >= latest.request_time) latest = lease;
+}
+
 void WitnessClient::HandleLinkFailure(NodeId witness_id) {
   links_[witness_id] = {.is_failed = true};
   SuspectWitness(witness_id);
+}
+
+bool WitnessClient::LacksWitnesses() const {
+  return preferred_ids_.size() < topology::kWitnessCount;
 }
 
 void WitnessClient::SuspectWitness(NodeId witness_id) {

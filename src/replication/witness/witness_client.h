@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "io/environment.h"
@@ -34,9 +35,9 @@ class WitnessClient {
     kDelayed,    // Within a few milliseconds, merged with later updates.
   };
 
-  // The latest answer, with the highest `record_end` of the link.
-  struct Answer : WitnessAnswer {
-    MonotonicTime request_time;  // The start of the lease that it grants.
+  struct Lease {
+    MonotonicTime request_time = MonotonicTime::min();  // Its start.
+    bool is_epoch_current = false;                      // As in WitnessAnswer.
   };
 
   // Handles the service kWitness of `transport`.
@@ -54,20 +55,26 @@ class WitnessClient {
   void SendUpdate(NodeId witness_id, const WitnessUpdate& update, const PartitionLog* log,
                   Delivery delivery = Delivery::kImmediate);
 
+  // Asks the witness or voter `node_id` only for a lease, at most once per tick. Unlike the answer
+  // to an update, that does not wait for the node's disk.
+  void RequestLease(NodeId node_id, PartitionId partition, Epoch epoch);
+
   // Returns whether `witness_id` has failed recently.
   bool IsSuspected(NodeId witness_id) const { return suspicion_end_ticks_.contains(witness_id); }
   // Returns whether it is suspected or owes several answers.
   bool IsLagging(NodeId witness_id) const;
 
-  // Returns null if `witness_id` has not answered on the present link. The pointer is valid until
-  // the next call of a function that is not const.
-  const Answer* FindAnswer(NodeId witness_id, PartitionId partition) const;
+  // Returns the latest answer on the present link, with the link's highest `record_end`, or null.
+  // The pointer is valid until the next call of a function that is not const.
+  const WitnessAnswer* FindAnswer(NodeId witness_id, PartitionId partition) const;
+  // Returns the latest lease that `node_id` has granted on any link, or null. Equally short-lived.
+  const Lease* FindLease(NodeId node_id, PartitionId partition) const;
 
   // Discards the requests and answers of `partition`.
   void ForgetPartition(PartitionId partition);
 
   // Returns the nodes that should be the witnesses of this shard's partitions, sorted. Nodes that
-  // have failed to answer are left out for a while.
+  // have failed to answer are left out for a while or, if too few remain, until they answer again.
   const std::vector<NodeId>& GetPreferredWitnesses();
 
   // Returns whether partitions with a replica should send their positions in this tick.
@@ -83,7 +90,8 @@ class WitnessClient {
     bool is_requested = false;
     bool is_queued = false;
     bool is_congested = false;
-    std::optional<Answer> answer;
+    bool is_lease_requested = false;  // In this tick.
+    std::optional<WitnessAnswer> answer;
   };
   struct Link {
     absl::flat_hash_map<PartitionId, Progress> partitions;
@@ -94,17 +102,24 @@ class WitnessClient {
     bool is_flush_due = false;
     int unanswered_count = 0;
     int silent_tick_count = 0;
-    bool is_failed = false;  // Limits attempts to connect to one per tick.
+    std::string queued_lease_requests;
+    std::optional<int64_t> lease_request_tick;  // Of the first request since the last reply.
+    bool is_failed = false;                     // Limits attempts to connect to one per tick.
   };
 
   static void QueuePartition(Link& link, Progress& progress);
   void QueueRecords(NodeId witness_id, Link& link, Progress& progress, const PartitionLog& log);
   void ScheduleFlush(Link& link);
   void SendQueuedUpdates(NodeId witness_id, Link& link);
+  void SendLeaseRequests(NodeId node_id);
+  void WriteRequestHeader(WitnessMessageKind kind, ByteWriter& writer) const;
   void HandleMessage(const rpc::Message& message);
-  void HandleUpdateReply(rpc::Endpoint sender, ByteReader& reader);
+  void HandleUpdateReply(NodeId witness_id, MonotonicTime request_time, ByteReader& reader);
+  void HandleLeaseReply(NodeId node_id, MonotonicTime request_time, ByteReader& reader);
+  void RecordLease(NodeId node_id, PartitionId partition, Lease lease);
   void HandleLinkFailure(NodeId witness_id);
   void SuspectWitness(NodeId witness_id);
+  bool LacksWitnesses() const;
 
   const io::Environment environment_;
   rpc::Transport* transport_;
@@ -112,6 +127,7 @@ class WitnessClient {
   EventHandler handler_;
   WitnessReader reader_;
   std::map<NodeId, Link> links_;
+  absl::flat_hash_map<std::pair<NodeId, PartitionId>, Lease> leases_;
   bool is_flush_scheduled_ = false;
   io::Timer delay_timer_;
   int64_t tick_count_ = 0;

@@ -23,6 +23,8 @@ enum class WitnessMessageKind : uint8_t {
   kUpdateReply,  // The request's boot id, send time and size, then a sequence of WitnessAnswer.
   kQuery,        // A wire::WitnessQuery.
   kQueryReply,   // A wire::WitnessQueryReply.
+  kLease,       // The send time, then partitions with their primary's epoch. It waits for no write.
+  kLeaseReply,  // The request's boot id and send time, then partitions with `is_epoch_current`.
 };
 
 // What a witness knows of one partition, besides records. All fields only increase.
@@ -109,11 +111,16 @@ inline size_t GetReadQuorumSize(size_t witness_count) {
 // The voters that grant a lease together.
 inline size_t GetMajoritySize(size_t voter_count) { return voter_count / 2 + 1; }
 
-// Returns the size of a quorum of `node_count` nodes if one of its members may have a stale disk.
-// With too few nodes to outvote that one, all of them must do.
-inline size_t GetExtendedQuorumSize(size_t quorum_size, size_t node_count) {
-  return quorum_size < node_count ? quorum_size + 1 : quorum_size;
+// A node with a stale disk may have lost its fence. So each quorum that a replaced primary could
+// use needs two fenced members, or one whose answer has `is_epoch_current`.
+//
+// Returns how many witnesses a candidate must fence if the primary may still run. A single witness
+// is never enough. With none, the primary cannot serve.
+inline size_t GetFenceQuorumSize(size_t witness_count) {
+  return witness_count == 1 ? 2 : witness_count;
 }
+// Returns whether a takeover is possible although a write quorum has only one member.
+inline bool NeedsCurrentEpoch(size_t witness_count) { return witness_count == 2; }
 
 }  // namespace twinleaf::replication
 

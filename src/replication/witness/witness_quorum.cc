@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 
 #include "base/check.h"
 #include "replication/timing.h"
@@ -12,40 +13,44 @@
 namespace twinleaf::replication {
 namespace {
 
-using Answer = WitnessClient::Answer;
+// The lease is requested by itself, also from the voters, once the updates have missed a renewal.
+constexpr Duration kLeaseRequestThreshold = kLeaseDuration - kTickPeriod * 3 / 2;
 
-// The voters are asked once the witnesses have missed a renewal.
-constexpr Duration kVoterLeaseThreshold = kLeaseDuration - kTickPeriod * 3 / 2;
+LogPosition GetStatePosition(const WitnessAnswer& answer) { return answer.entry.state.position; }
 
-LogPosition GetStatePosition(const Answer& answer) { return answer.entry.state.position; }
+// The value of each node that has answered, and whether the node counts fully. A quorum with a node
+// that does not, because it may have lost a fence, needs one more member.
+template <typename Value>
+using Votes = absl::InlinedVector<std::pair<Value, bool>, 2 * topology::kWitnessCount>;
 
-}  // namespace
-
-template <typename Value, typename Getter>
-std::optional<Value> WitnessQuorum::GetQuorumValue(std::span<const NodeId> node_ids,
-                                                   size_t quorum_size, Getter get_value) const {
-  // With each value, whether the node is certain to know of any fence.
-  absl::InlinedVector<std::pair<Value, bool>, 2 * topology::kWitnessCount> values;
-  for (const NodeId node_id : node_ids) {
-    if (const Answer* answer = client_->FindAnswer(node_id, log_->id())) {
-      values.emplace_back(std::invoke(get_value, *answer),
-                          answer->is_epoch_current || !HasWitnessLog());
-    }
-  }
-  std::ranges::sort(values, std::greater());
-  size_t missing_current_count = quorum_size;
-  size_t missing_count = GetExtendedQuorumSize(quorum_size, node_ids.size());
-  for (const auto& [value, is_current] : values) {
-    if (--missing_count == 0 || (is_current && --missing_current_count == 0)) return value;
+// Returns the highest value that a quorum of `votes` reaches.
+template <typename Value>
+std::optional<Value> GetQuorumValue(Votes<Value> votes, size_t quorum_size) {
+  std::ranges::sort(votes, std::greater());
+  size_t vote_count = 0;
+  size_t full_vote_count = 0;
+  for (const auto& [value, counts_fully] : votes) {
+    ++vote_count;
+    if (counts_fully) ++full_vote_count;
+    if (vote_count > quorum_size || full_vote_count == quorum_size) return value;
   }
   return std::nullopt;
 }
 
+}  // namespace
+
 template <typename Getter>
 LogPosition WitnessQuorum::GetQuorumPosition(const Members& members, Getter get_position) const {
   const std::vector<NodeId>& ids = members.witness_ids;
-  return GetQuorumValue<LogPosition>(ids, GetWriteQuorumSize(ids.size()), get_position)
-      .value_or(LogPosition{});
+  const bool needs_current_epoch = HasWitnessLog() && NeedsCurrentEpoch(ids.size());
+  Votes<LogPosition> votes;
+  for (const NodeId witness_id : ids) {
+    if (const WitnessAnswer* answer = client_->FindAnswer(witness_id, log_->id())) {
+      votes.emplace_back(std::invoke(get_position, *answer),
+                         answer->is_epoch_current || !needs_current_epoch);
+    }
+  }
+  return GetQuorumValue(std::move(votes), GetWriteQuorumSize(ids.size())).value_or(LogPosition{});
 }
 
 template <typename Getter>
@@ -101,7 +106,7 @@ void WitnessQuorum::SendUpdates() {
 }
 
 bool WitnessQuorum::RefusesRecords(NodeId witness_id) const {
-  const Answer* answer = client_->FindAnswer(witness_id, log_->id());
+  const WitnessAnswer* answer = client_->FindAnswer(witness_id, log_->id());
   return answer != nullptr && answer->refuses_records;
 }
 
@@ -114,10 +119,11 @@ bool WitnessQuorum::NeedsPositions(std::span<const NodeId> witness_ids) const {
   bool is_refused = false;
   size_t usable_count = 0;
   for (const NodeId witness_id : witness_ids) {
-    const Answer* answer = client_->FindAnswer(witness_id, log_->id());
+    const WitnessAnswer* answer = client_->FindAnswer(witness_id, log_->id());
     if (answer != nullptr && answer->refuses_records) {
       is_refused = true;
-    } else if ((answer == nullptr || answer->is_epoch_current) &&
+    } else if ((answer == nullptr || answer->is_epoch_current ||
+                !NeedsCurrentEpoch(witness_ids.size())) &&
                !client_->IsSuspected(witness_id)) {
       ++usable_count;
     }
@@ -125,30 +131,42 @@ bool WitnessQuorum::NeedsPositions(std::span<const NodeId> witness_ids) const {
   return is_refused && usable_count < GetWriteQuorumSize(witness_ids.size());
 }
 
-LogPosition WitnessQuorum::GetRecordEnd() const { return GetJointPosition(&Answer::record_end); }
-
-LogPosition WitnessQuorum::GetWitnessedPosition() const {
-  return GetJointPosition(&Answer::GetHighestPosition);
+LogPosition WitnessQuorum::GetRecordEnd() const {
+  return GetJointPosition(&WitnessAnswer::record_end);
 }
 
-MonotonicTime WitnessQuorum::GetLeaseExpiry(const Members& members, bool counts_voters) const {
-  std::optional<MonotonicTime> start = GetQuorumValue<MonotonicTime>(
-      members.witness_ids, GetWriteQuorumSize(members.witness_ids.size()), &Answer::request_time);
-  if (counts_voters) {
-    start = std::max(start,
-                     GetQuorumValue<MonotonicTime>(members.lease_voter_ids,
-                                                   GetMajoritySize(members.lease_voter_ids.size()),
-                                                   &Answer::request_time));
+LogPosition WitnessQuorum::GetWitnessedPosition() const {
+  return GetJointPosition(&WitnessAnswer::GetHighestPosition);
+}
+
+MonotonicTime WitnessQuorum::GetLeaseExpiry(std::span<const NodeId> node_ids, size_t quorum_size,
+                                            bool needs_current_epoch) const {
+  Votes<MonotonicTime> votes;
+  for (const NodeId node_id : node_ids) {
+    if (const WitnessClient::Lease* lease = client_->FindLease(node_id, log_->id())) {
+      votes.emplace_back(lease->request_time + kLeaseDuration,
+                         lease->is_epoch_current || !needs_current_epoch);
+    }
   }
-  return start ? *start + kLeaseDuration : MonotonicTime::min();
+  return GetQuorumValue(std::move(votes), quorum_size).value_or(MonotonicTime::min());
+}
+
+MonotonicTime WitnessQuorum::GetWitnessLeaseExpiry(const Members& members) const {
+  const std::vector<NodeId>& ids = members.witness_ids;
+  return GetLeaseExpiry(ids, GetWriteQuorumSize(ids.size()), NeedsCurrentEpoch(ids.size()));
+}
+
+// A candidate fences only one member of each majority of the voters.
+MonotonicTime WitnessQuorum::GetLeaseExpiry(const Members& members) const {
+  const std::vector<NodeId>& ids = members.lease_voter_ids;
+  return std::max(GetWitnessLeaseExpiry(members),
+                  GetLeaseExpiry(ids, GetMajoritySize(ids.size()), /*needs_current_epoch=*/true));
 }
 
 bool WitnessQuorum::HasLease(MonotonicTime now) const {
   if (now < lease_expiry_) return true;
-  lease_expiry_ = GetLeaseExpiry(members_, /*counts_voters=*/true);
-  if (is_proposed_) {
-    lease_expiry_ = std::min(lease_expiry_, GetLeaseExpiry(next_members_, /*counts_voters=*/true));
-  }
+  lease_expiry_ = GetLeaseExpiry(members_);
+  if (is_proposed_) lease_expiry_ = std::min(lease_expiry_, GetLeaseExpiry(next_members_));
   return now < lease_expiry_;
 }
 
@@ -192,14 +210,13 @@ void WitnessQuorum::RenewRequests(const topology::ClusterState& state, Monotonic
   }
   SendUpdates();
   if (!HasWitnessLog()) return;
-  const auto renew_voter_lease = [&](const Members& members) {
-    if (GetLeaseExpiry(members, /*counts_voters=*/false) > now + kVoterLeaseThreshold) return;
-    for (const NodeId voter_id : members.lease_voter_ids) {
-      client_->SendUpdate(voter_id, {{log_->id()}, epoch_, log_epoch_, log_->last()}, nullptr);
-    }
+  const auto renew_lease = [&](const Members& members) {
+    if (GetWitnessLeaseExpiry(members) > now + kLeaseRequestThreshold) return;
+    for (const NodeId id : members.witness_ids) client_->RequestLease(id, log_->id(), epoch_);
+    for (const NodeId id : members.lease_voter_ids) client_->RequestLease(id, log_->id(), epoch_);
   };
-  renew_voter_lease(members_);
-  if (is_proposed_) renew_voter_lease(next_members_);
+  renew_lease(members_);
+  if (is_proposed_) renew_lease(next_members_);
 }
 
 const WitnessQuorum::Members* WitnessQuorum::ProposeMembers(LogPosition position) {
@@ -209,7 +226,7 @@ const WitnessQuorum::Members* WitnessQuorum::ProposeMembers(LogPosition position
   };
   if (next_members_.witness_ids.empty() ||
       !std::ranges::all_of(next_members_.witness_ids, has_answered) ||
-      GetQuorumPosition(next_members_, &Answer::GetHighestPosition) < position) {
+      GetQuorumPosition(next_members_, &WitnessAnswer::GetHighestPosition) < position) {
     return nullptr;
   }
   is_proposed_ = true;

@@ -2,7 +2,6 @@
 #define TWINLEAF_REPLICATION_WITNESS_WITNESS_QUORUM_H_
 
 #include <deque>
-#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -70,12 +69,11 @@ class WitnessQuorum {
   WitnessUpdate GetUpdate() const;
   bool RefusesRecords(NodeId witness_id) const;
   bool NeedsPositions(std::span<const NodeId> witness_ids) const;
-  MonotonicTime GetLeaseExpiry(const Members& members, bool counts_voters) const;
+  MonotonicTime GetLeaseExpiry(std::span<const NodeId> node_ids, size_t quorum_size,
+                               bool needs_current_epoch) const;
+  MonotonicTime GetWitnessLeaseExpiry(const Members& members) const;
+  MonotonicTime GetLeaseExpiry(const Members& members) const;
 
-  // Returns the highest result of `get_value` that `quorum_size` of the nodes' answers reach.
-  template <typename Value, typename Getter>
-  std::optional<Value> GetQuorumValue(std::span<const NodeId> node_ids, size_t quorum_size,
-                                      Getter get_value) const;
   template <typename Getter>
   LogPosition GetQuorumPosition(const Members& members, Getter get_position) const;
   template <typename Getter>

@@ -7,6 +7,17 @@
 #include "replication/pair/partition_message.h"
 
 namespace twinleaf::replication {
+namespace {
+
+// Takes the send time from `reader`, which reads `request`.
+void WriteReplyHeader(WitnessMessageKind kind, const rpc::Message& request, ByteReader& reader,
+                      ByteWriter& writer) {
+  writer.WriteFixed(kind);
+  writer.WriteFixed(request.sender_boot_id);
+  writer.WriteFixed(reader.ReadFixed<int64_t>());
+}
+
+}  // namespace
 
 WitnessServer::WitnessServer(const io::Environment& environment, rpc::Transport* transport,
                              topology::ControlClient* control, const std::string& directory,
@@ -46,6 +57,8 @@ void WitnessServer::HandleMessage(const rpc::Message& message) {
   switch (reader.ReadFixed<WitnessMessageKind>()) {
     case WitnessMessageKind::kUpdate:
       return HandleUpdates(message, reader);
+    case WitnessMessageKind::kLease:
+      return GrantLeases(message, reader);
     case WitnessMessageKind::kQueryReply:
       return reader_.HandleReply(reader.remaining());
     case WitnessMessageKind::kQuery:
@@ -62,13 +75,11 @@ void WitnessServer::HandleMessage(const rpc::Message& message) {
 void WitnessServer::HandleUpdates(const rpc::Message& message, ByteReader& reader) {
   std::string reply;
   ByteWriter writer(&reply);
-  writer.WriteFixed(WitnessMessageKind::kUpdateReply);
-  writer.WriteFixed(message.sender_boot_id);
-  writer.WriteFixed(reader.ReadFixed<int64_t>());
+  WriteReplyHeader(WitnessMessageKind::kUpdateReply, message, reader, writer);
   writer.WriteVarint(reader.remaining().size());
   while (!reader.empty()) {
     const WitnessUpdate update = ReadWitnessUpdate(reader);
-    if (reader.ok() && update.epoch >= states_.GetState(update.entry.partition).fence_epoch) {
+    if (reader.ok() && !IsFenced(update.entry.partition, update.epoch)) {
       WriteWitnessAnswer(ApplyUpdate(update), writer);
     }
   }
@@ -103,6 +114,31 @@ WitnessAnswer WitnessServer::ApplyUpdate(const WitnessUpdate& update) {
     session.is_verified |= answer.GetHighestPosition() >= *session.verification_position;
   }
   return answer;
+}
+
+void WitnessServer::GrantLeases(const rpc::Message& message, ByteReader& reader) {
+  std::string reply;
+  ByteWriter writer(&reply);
+  WriteReplyHeader(WitnessMessageKind::kLeaseReply, message, reader, writer);
+  while (!reader.empty()) {
+    const auto id = static_cast<PartitionId>(reader.ReadVarint());
+    const Epoch epoch = reader.ReadVarint();
+    if (IsFenced(id, epoch)) continue;
+    writer.WriteVarint(id);
+    writer.WriteBool(IsEpochCurrent(id, epoch));
+  }
+  reader.ok() ? transport_->SendBytes(message.sender, rpc::Service::kWitness, reply)
+              : transport_->CloseLink(message.sender);
+}
+
+// The map restores a fence that was lost with a stale disk, before another node can lose its own.
+bool WitnessServer::IsFenced(PartitionId id, Epoch epoch) const {
+  if (epoch < states_.GetState(id).fence_epoch) return true;
+  const topology::ClusterMap& map = *control_->GetMap();
+  if (id >= map.partition_count()) return false;
+  const topology::Partition& partition = map.GetPartition(id);
+  return epoch <
+         (partition.candidate_node_id() != 0 ? partition.epoch() : partition.primary_epoch());
 }
 
 bool WitnessServer::IsEpochCurrent(PartitionId id, Epoch epoch) const {

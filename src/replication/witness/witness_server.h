@@ -49,6 +49,8 @@ class WitnessServer {
   void HandleMessage(const rpc::Message& message);
   void HandleUpdates(const rpc::Message& message, ByteReader& reader);
   WitnessAnswer ApplyUpdate(const WitnessUpdate& update);
+  void GrantLeases(const rpc::Message& message, ByteReader& reader);
+  bool IsFenced(PartitionId id, Epoch epoch) const;
   bool IsEpochCurrent(PartitionId id, Epoch epoch) const;
   void SendSummary(rpc::Endpoint receiver, const wire::WitnessQuery& query);
   void SendRun(rpc::Endpoint receiver, const wire::WitnessQuery& query);

@@ -114,17 +114,32 @@ def test_explicit_value_without_unique_key_needs_no_master(start_cluster):
     assert_known_bug_fixed(number == 0, f"an INSERT on the healthy pair gets error {number}")
 
 
+def kill_leaf_and_two_aggregators(cluster):
+    """Returns the id of a row on the remaining leaf."""
+    row_id = create_items(cluster)["leaf-1"]
+    cluster.kill_node("leaf-0")
+    with cluster.connect() as connection:
+        wait_until(lambda: get_error_number(connection, make_update(row_id)) == 0, "the failover")
+    kill_master_without_election(cluster)
+    cluster.kill_node("aggregator-1")
+    return row_id
+
+
 @known_bug("journal/bugs/open/single-leaf-needs-evidence.md")
 def test_solo_leaf_serves_without_most_witnesses(start_cluster):
     cluster = start_cluster(leaves=2, partitions=2)
-    row_ids = create_items(cluster)
-    cluster.kill_node("leaf-0")
-    with cluster.connect(2) as connection:
-        update = make_update(row_ids["leaf-1"])
-        wait_until(lambda: get_error_number(connection, update) == 0, "the failover")
-    kill_master_without_election(cluster)
-    cluster.kill_node("aggregator-1")
-    expect_write_after_failover(cluster, 2, row_ids["leaf-1"])
+    expect_write_after_failover(cluster, 2, kill_leaf_and_two_aggregators(cluster))
+
+
+@pytest.mark.parametrize(
+    "witness_count",
+    [3, pytest.param(2, marks=known_bug("journal/bugs/open/restarted-one-of-two-witnesses.md"))],
+)
+def test_solo_leaf_serves_with_a_restarted_witness_and_no_quorum(start_cluster, witness_count):
+    cluster = start_cluster(aggregators=witness_count, leaves=2, partitions=2)
+    row_id = kill_leaf_and_two_aggregators(cluster)
+    cluster.start_node("aggregator-1")
+    expect_write_after_failover(cluster, 1, row_id)
 
 
 @known_bug("journal/bugs/open/single-leaf-needs-evidence.md", is_deterministic=False)

@@ -85,7 +85,7 @@ def test_writes_continue_beyond_the_witness_log_limit(start_cluster):
     stop_first_leaf(cluster)
 
     def count_full_partitions():
-        return fetch_metrics(cluster, cluster.find_master())["partitions_witness_log_full"]
+        return fetch_metrics(cluster, cluster.find_master())["partitions_witness_log_gap"]
 
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE d")
@@ -94,4 +94,4 @@ def test_writes_continue_beyond_the_witness_log_limit(start_cluster):
         for row_id in range(40):
             query(connection, f"INSERT INTO d.t VALUES ({row_id}, REPEAT('x', 100000))")
     wait_until(lambda: count_full_partitions() == 2, "the metric")
-    assert count_events(cluster, "witness_log_full")
+    assert count_events(cluster, "witness_log_gap")

@@ -522,8 +522,12 @@ TEST_F(WitnessReplacementTest, CommitsNeedBothSetsWhileTheRequestIsOnItsWay) {
   RunSolo();
   cluster.master.holds_requests = true;
   const auto old_ids = cluster.GetPartition(0).witness_ids();
+  // Without records in flight, all three witnesses time out in the same tick.
+  cluster.is_writing = false;
+  cluster.RunFor(milliseconds(150));
   SetBlocked(old_ids, true);
   cluster.RunFor(seconds(1));
+  cluster.is_writing = true;
   const topology::PartitionChanges request = cluster.master.held_requests.back();
   ASSERT_EQ(request.changes(0).kind(), topology::PartitionChange::SET_WITNESSES);
   SetBlocked(old_ids, false);

@@ -37,16 +37,22 @@ class WitnessLogTest : public testing::Test {
     cluster_->RunFor(1s);
   }
 
-  void DropReplica() {
+  void DropReplica(const std::vector<NodeId>& witness_ids = {kWitnessX, kWitnessY, kWitnessZ}) {
     cluster_->KillLeaf(kStaleLeaf);
     cluster_->RunFor(2s);
-    ASSERT_THAT(GetPartition().witness_ids(), ElementsAre(kWitnessX, kWitnessY, kWitnessZ));
+    ASSERT_THAT(GetPartition().witness_ids(), testing::ElementsAreArray(witness_ids));
     ASSERT_TRUE(cluster_->WaitForWrites(500ms));
   }
 
   void StartSoloLeaf() {
     StartPair();
     DropReplica();
+  }
+
+  void StartSoloLeafWithTwoWitnesses() {
+    options_.leaf_count = 3;
+    StartPair();
+    DropReplica({kWitnessX, TestCluster::kAggregatorId});
   }
 
   const Partition& GetPartition() const { return cluster_->GetPartition(0); }
@@ -67,6 +73,43 @@ class WitnessLogTest : public testing::Test {
       cluster_->simulator.fabric().BreakConnections(TestCluster::GetHostName(id),
                                                     TestCluster::GetHostName(other_id));
     }
+  }
+
+  // The map then shows that the process which served has ended, so a takeover needs only a read
+  // quorum of the witnesses.
+  void LoseSoloLeafAfterRefusal() {
+    LoseLeaf(kSoloLeaf);
+    for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) SetPartitioned(kSoloLeaf, id, true);
+    cluster_->StartLeaf(kSoloLeaf);
+    ASSERT_TRUE(cluster_->WaitUntil(
+        [&] { return GetPartition().refusal() == Partition::NO_WITNESS_QUORUM; }));
+    LoseLeaf(kSoloLeaf);
+  }
+
+  // Only their fences then tell the witnesses of a takeover.
+  void WithholdMapsFromWitnesses() {
+    cluster_->master.uninformed_node_ids = {kWitnessX, kWitnessY, kWitnessZ,
+                                            TestCluster::kAggregatorId};
+  }
+
+  // The witness reaches neither the master nor the voters.
+  void RestartWithoutEpoch(NodeId id, const TestCluster::DiskImage& image) {
+    cluster_->master.disconnected_node_ids.insert(id);
+    RestartWithDisk(id, image);
+  }
+
+  // The solo leaf gets no further map.
+  void StartStaleLeafDuringPause() {
+    SetSoloLeafPaused(true);
+    cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+    cluster_->StartLeaf(kStaleLeaf);
+  }
+
+  void ExpectNoReadAfterResumption() {
+    const int read_count = cluster_->GetLeaf(kSoloLeaf)->read_count;
+    SetSoloLeafPaused(false);
+    cluster_->RunFor(5s);
+    EXPECT_EQ(cluster_->GetLeaf(kSoloLeaf)->read_count, read_count);
   }
 
   void RestartWithDisk(NodeId id, const TestCluster::DiskImage& image) {
@@ -173,6 +216,7 @@ TEST_F(WitnessLogTest, RecordsOutliveAllOriginalWitnesses) {
     LoseLeaf(id);
     cluster_->RunFor(12s);
   }
+  EXPECT_FALSE(GetPartition().has_witness_log_gap());
   ExpectTakeover();
 }
 
@@ -197,6 +241,7 @@ TEST_F(WitnessLogTest, CandidateDoesNotRelyOnAWitnessWithAStaleDisk) {
     LoseLeaf(kSoloLeaf);
     RestartWithDisk(kWitnessX, image);
     cluster_->master.is_available = true;
+    LoseSoloLeafAfterRefusal();
     cluster_->RestartAggregator();
     SetPartitioned(kStaleLeaf, kWitnessY, true);
     cluster_->StartLeaf(kStaleLeaf);
@@ -212,6 +257,7 @@ TEST_F(WitnessLogTest, FenceStopsAPrimaryThatMissedItsReplacement) {
   for (const bool is_fenced : {false, true}) {
     options_.replication.safeguards.fences_witnesses = is_fenced;
     StartSoloLeaf();
+    WithholdMapsFromWitnesses();
     cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
     cluster_->StartLeaf(kStaleLeaf);
     cluster_->RunFor(4s);
@@ -239,16 +285,124 @@ TEST_F(WitnessLogTest, WitnessThatHasLostItsFenceDoesNotReviveTheFormerPrimary) 
     const TestCluster::DiskImage image = cluster_->CaptureDisk(kWitnessX);
     SetSoloLeafPaused(true);
     cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+    WithholdMapsFromWitnesses();
     SetPartitioned(kStaleLeaf, kWitnessZ, true);
     cluster_->StartLeaf(kStaleLeaf);
-    ExpectServiceFrom(kStaleLeaf);
-    if (!learns_epoch) cluster_->master.disconnected_node_ids.insert(kWitnessX);
-    RestartWithDisk(kWitnessX, image);
-    const int read_count = cluster_->GetLeaf(kSoloLeaf)->read_count;
-    SetSoloLeafPaused(false);
-    cluster_->RunFor(5s);
-    EXPECT_EQ(cluster_->GetLeaf(kSoloLeaf)->read_count, read_count);
+    ExpectNoService();
+    EXPECT_EQ(GetPartition().candidate_node_id(), 0);
+    SetPartitioned(kStaleLeaf, kWitnessZ, false);
+    ExpectServiceFrom(kStaleLeaf, 5s);
+    learns_epoch ? RestartWithDisk(kWitnessX, image) : RestartWithoutEpoch(kWitnessX, image);
+    ExpectNoReadAfterResumption();
   }
+}
+
+TEST_F(WitnessLogTest, MapRestoresALostFenceBeforeTheNextWitnessLosesItsOwn) {
+  StartSoloLeaf();
+  const TestCluster::DiskImage first_image = cluster_->CaptureDisk(kWitnessX);
+  const TestCluster::DiskImage second_image = cluster_->CaptureDisk(kWitnessY);
+  StartStaleLeafDuringPause();
+  ExpectServiceFrom(kStaleLeaf);
+  RestartWithDisk(kWitnessX, first_image);
+  cluster_->RunFor(2s);
+  RestartWithoutEpoch(kWitnessY, second_image);
+  ExpectNoReadAfterResumption();
+}
+
+TEST_F(WitnessLogTest, OneOfTwoWitnessesDoesNotReviveTheFormerPrimary) {
+  StartSoloLeafWithTwoWitnesses();
+  const TestCluster::DiskImage image = cluster_->CaptureDisk(kWitnessX);
+  StartStaleLeafDuringPause();
+  ExpectServiceFrom(kStaleLeaf);
+  RestartWithoutEpoch(kWitnessX, image);
+  ExpectNoReadAfterResumption();
+}
+
+TEST_F(WitnessLogTest, SoleVoterDoesNotReviveTheFormerPrimary) {
+  StartSoloLeaf();
+  cluster_->master.SetVoters({kWitnessX});
+  cluster_->RunFor(2s);
+  ASSERT_THAT(GetPartition().lease_voter_ids(), ElementsAre(kWitnessX));
+  const TestCluster::DiskImage image = cluster_->CaptureDisk(kWitnessX);
+  StartStaleLeafDuringPause();
+  ExpectServiceFrom(kStaleLeaf);
+  RestartWithoutEpoch(kWitnessX, image);
+  ExpectNoReadAfterResumption();
+}
+
+TEST_F(WitnessLogTest, SingleWitnessWithAStaleDiskCausesNoSecondPrimary) {
+  StartSoloLeafWithTwoWitnesses();
+  cluster_->master.SetDown(TestCluster::kAggregatorId, true);
+  cluster_->RunFor(1s);
+  ASSERT_THAT(GetPartition().witness_ids(), ElementsAre(kWitnessX));
+  const TestCluster::DiskImage image = cluster_->CaptureDisk(kWitnessX);
+  StartStaleLeafDuringPause();
+  ExpectNoService();
+  RestartWithoutEpoch(kWitnessX, image);
+  SetSoloLeafPaused(false);
+  ExpectServiceFrom(kSoloLeaf);
+}
+
+TEST_F(WitnessLogTest, SingleWitnessSufficesForATakeoverFromARestartedLeaf) {
+  options_.leaf_count = 2;
+  StartPair();
+  const TestCluster::DiskImage image = cluster_->CaptureDisk(kSoloLeaf);
+  cluster_->RunFor(1s);
+  DropReplica({TestCluster::kAggregatorId});
+  RestartWithDisk(kSoloLeaf, image);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return GetPartition().refusal() == Partition::OLD_DISK; }));
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, SoloLeafServesWithoutVotersWhileOneWitnessIsDownAndTheOthersRestart) {
+  StartSoloLeaf();
+  cluster_->master.is_available = false;
+  LoseLeaf(kWitnessZ);
+  for (const NodeId id : {kWitnessX, kWitnessY}) {
+    RestartWithoutEpoch(id, cluster_->CaptureDisk(id));
+    cluster_->RunFor(1s);
+    ExpectServiceFrom(kSoloLeaf);
+  }
+}
+
+TEST_F(WitnessLogTest, RestartedNodeBecomesAWitnessAgainAtOnce) {
+  StartSoloLeafWithTwoWitnesses();
+  LoseLeaf(kWitnessX);
+  cluster_->RunFor(1s);
+  ASSERT_EQ(GetPartition().witness_ids_size(), 1);
+  cluster_->StartLeaf(kWitnessX);
+  cluster_->RunFor(1s);
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, ReconnectedNodeBecomesAWitnessAgainAtOnce) {
+  StartSoloLeafWithTwoWitnesses();
+  SetPartitioned(kSoloLeaf, kWitnessX, true);
+  cluster_->RunFor(1s);
+  ASSERT_EQ(GetPartition().witness_ids_size(), 1);
+  SetPartitioned(kSoloLeaf, kWitnessX, false);
+  cluster_->RunFor(1s);
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, SoloLeafReadsWhileTheDisksOfItsWitnessesStall) {
+  StartSoloLeaf();
+  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ, TestCluster::kAggregatorId}) {
+    cluster_->GetHost(id).disk().SetStalled(true);
+  }
+  EXPECT_FALSE(
+      cluster_->WaitUntil([&] { return !cluster_->GetLeaf(kSoloLeaf)->IsServing(0); }, 12s));
+}
+
+TEST_F(WitnessLogTest, LossOfAllHoldersOfARecordIsReportedAsAGap) {
+  options_.leaf_count = 8;
+  StartSoloLeaf();
+  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) {
+    LoseLeaf(id);
+    cluster_->StartLeaf(id + 3);
+  }
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return GetPartition().has_witness_log_gap(); }));
+  ExpectServiceFrom(kSoloLeaf);
 }
 
 // The map names three new witnesses.
@@ -323,8 +477,14 @@ TEST_F(WitnessLogTest, RecordOfOneWitnessStaysRefusedAfterARestart) {
   cluster_->RunFor(200ms);
   ASSERT_GT(cluster_->checkers[0].write_count(), cluster_->checkers[0].newest_seen_write() + 1);
   LoseLeaf(kWitnessX);
-  ExpectTakeover();
+  LoseSoloLeafAfterRefusal();
+  // A write would supersede the record of X even if the takeover did not.
+  cluster_->is_writing = false;
+  cluster_->StartLeaf(kStaleLeaf);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return cluster_->GetLeaf(kStaleLeaf)->read_count > 0; }));
   LoseLeaf(kStaleLeaf);
+  cluster_->is_writing = true;
+  SetPartitioned(kStaleLeaf, kWitnessZ, true);
   for (const NodeId id : {kWitnessX, kStaleLeaf}) cluster_->StartLeaf(id);
   ExpectServiceFrom(kStaleLeaf);
 }
@@ -381,6 +541,36 @@ TEST_F(WitnessLogTest, SoloLeafRestartsWithoutUnsyncedRecordsWhetherOrNotWitness
   }
 }
 
+TEST_F(WitnessLogTest, WitnessThatRegainsRoomRefusesTheSuccessorsOfAnUnsyncedRecord) {
+  StartSoloLeaf();
+  cluster_->master.is_available = cluster_->is_writing = false;
+  cluster_->RunFor(200ms);
+  cluster_->GetHost(kSoloLeaf).disk().SetStalled(true);
+  // The solo leaf does not learn that its records are refused.
+  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ})
+    cluster_->SetBlocked(id, kSoloLeaf, true);
+  // The records of the first round are being written, and so may survive the power loss.
+  for (const bool is_full : {false, true, false}) {
+    if (is_full) cluster_->full_witness_ids = {kWitnessX, kWitnessY, kWitnessZ};
+    SetSoloLeafPaused(true);
+    cluster_->RunFor(1100ms);
+    SetSoloLeafPaused(false);
+    const WriteId write_count = cluster_->checkers[0].write_count();
+    cluster_->is_writing = true;
+    ASSERT_TRUE(
+        cluster_->WaitUntil([&] { return cluster_->checkers[0].write_count() > write_count; }));
+    cluster_->is_writing = false;
+    cluster_->RunFor(150ms);
+    cluster_->full_witness_ids.clear();
+  }
+  LoseLeaf(kSoloLeaf);
+  cluster_->GetHost(kSoloLeaf).disk().SetStalled(false);
+  cluster_->simulator.fabric().Heal();
+  cluster_->master.is_available = cluster_->is_writing = true;
+  cluster_->StartLeaf(kSoloLeaf);
+  ExpectServiceFrom(kSoloLeaf);
+}
+
 TEST_F(WitnessLogTest, ForceContinuesFromTheRecordsBeforeTheGap) {
   options_.witness_log_limit = 20'000;
   StartSoloLeaf();
@@ -417,6 +607,18 @@ TEST_F(WitnessLogTest, CandidateNeedsTheAggregatorsIfTheDropWasNeverWitnessed) {
   EXPECT_NE(GetPartition().uncompared_epoch(), 0);
 }
 
+TEST_F(WitnessLogTest, RestartedAggregatorDoesNotVerifyACandidate) {
+  StartPair();
+  const TestCluster::DiskImage image = cluster_->CaptureDisk(kStaleLeaf);
+  cluster_->RunFor(500ms);
+  cluster_->KillLeaf(kStaleLeaf);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return !cluster_->IsInSync(0, kStaleLeaf); }));
+  LoseLeaf(kSoloLeaf);
+  cluster_->RestartAggregator();
+  RestartWithDisk(kStaleLeaf, image);
+  ExpectNoService();
+}
+
 TEST_F(WitnessLogTest, NewPrimaryRestartsAlthoughAnUnfencedWitnessHasALaterPosition) {
   StartSoloLeaf();
   // Z comes back without room for records, so it stores only the positions of the solo leaf.
@@ -424,20 +626,18 @@ TEST_F(WitnessLogTest, NewPrimaryRestartsAlthoughAnUnfencedWitnessHasALaterPosit
   cluster_->KillLeaf(kWitnessZ);
   cluster_->full_witness_ids.insert(kWitnessZ);
   cluster_->StartLeaf(kWitnessZ);
-  SetPartitioned(kSoloLeaf, TestCluster::kAggregatorId, true);
   cluster_->is_writing = false;
   cluster_->RunFor(500ms);
-  cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+  // Without X and Y, the solo leaf publishes the positions of its uncommitted records.
+  for (const NodeId id : {kWitnessX, kWitnessY}) SetPartitioned(kSoloLeaf, id, true);
+  cluster_->is_writing = true;
+  cluster_->RunFor(1s);
   cluster_->master.is_available = true;
+  LoseSoloLeafAfterRefusal();
   SetPartitioned(kStaleLeaf, kWitnessZ, true);
   cluster_->StartLeaf(kStaleLeaf);
   ASSERT_TRUE(cluster_->WaitUntil([&] { return cluster_->IsInSync(0, kStaleLeaf); }));
   LoseLeaf(kStaleLeaf);
-  // Without X and Y, the former primary publishes the positions of its uncommitted records.
-  for (const NodeId id : {kWitnessX, kWitnessY}) SetPartitioned(kSoloLeaf, id, true);
-  cluster_->is_writing = true;
-  cluster_->RunFor(1s);
-  LoseLeaf(kSoloLeaf);
   SetPartitioned(kStaleLeaf, kWitnessZ, false);
   cluster_->StartLeaf(kStaleLeaf);
   ExpectServiceFrom(kStaleLeaf);
