@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <set>
@@ -101,6 +102,39 @@ class ForcedTransactionTest : public ForcedRecoveryTest {
   std::string ListFindings(std::string_view kind) {
     return Query(fmt::format(
         "SELECT table_name FROM information_schema.data_loss WHERE kind = '{}' ORDER BY 1", kind));
+  }
+
+  // The image has prepare records that never reached the replica, which then became the primary.
+  void ForceImageWithRefusedCommit(int later_failover_count) {
+    StartWithTable(4);
+    const int first_id = FindId(*stale_leaf_, 1000);
+    std::string rows = fmt::format("({}, 0, 1)", first_id);
+    for (int id = first_id, count = 0; count < 8; ++count) {
+      id = FindId(*stale_leaf_, id + 1);
+      rows += fmt::format(", ({}, 0, 1)", id);
+    }
+    Execute("BEGIN");
+    Execute("INSERT INTO t VALUES " + rows);
+    cluster_->fabric().SetBlocked(stale_leaf_->name(), lost_leaf_->name(), true);
+    client_->SendQuery("COMMIT");
+    cluster_->RunFor(50ms);
+    stale_leaf_->LosePower();
+    const DiskImage image = stale_leaf_->disk().CaptureImage();
+    ASSERT_THAT(client_->ReadAnswer(), StartsWith("ERROR 1213"));
+    cluster_->fabric().Heal();
+    for (int count = 0; count <= later_failover_count; ++count) {
+      StopFirstLeaf();
+      cluster_->StartNode(*stale_leaf_);
+      ExpectHealthy();
+    }
+    Execute("UPDATE t SET tag = 0");
+    ForceImage(image);
+  }
+
+  void ExpectAbortedOrInDoubt() {
+    const std::string sum = Query("SELECT SUM(amount) FROM t");
+    EXPECT_TRUE(sum == "0" || ListFindings("in_doubt_transactions") == "t")
+        << "SUM(amount) is " << sum << ", and no transaction is reported as in doubt";
   }
 };
 
@@ -234,34 +268,48 @@ TEST_F(ForcedTransactionTest, WithdrawnCommitStaysAborted) {
   }
 }
 
-// The image has prepare records that never reached the replica, which has then become the primary.
+// Expected failure: journal/bugs/open/force-revives-refused-write-after-stale-images.md.
+TEST_F(ForcedTransactionTest, WithdrawnCommitStaysAbortedWithAStaleCoordinatorImage) {
+  for (const bool blocks_witnesses : {false, true}) {
+    StartWithTable(4);
+    const DiskImage coordinator_image = GetCoordinator().disk().CaptureImage();
+    SimulatedNode& other_leaf = FindLeafOfOtherPair();
+    const auto client = StartCommit({lost_leaf_, &other_leaf});
+    cluster_->fabric().SetBlocked(other_leaf.name(), GetCoordinator().name(), true);
+    cluster_->RunFor(50ms);
+    const DiskImage image = stale_leaf_->disk().CaptureImage();
+    for (SimulatedNode* leaf : GetPair(other_leaf)) leaf->Kill();
+    for (const SimulatedNode* aggregator : cluster_->aggregators()) {
+      if (aggregator == &GetCoordinator()) continue;
+      cluster_->fabric().SetBlocked(GetCoordinator().name(), aggregator->name(), blocks_witnesses);
+    }
+    ASSERT_THAT(client->ReadAnswer(), StartsWith("ERROR 1213"));
+    for (SimulatedNode* node : {&GetCoordinator(), stale_leaf_, lost_leaf_}) node->LosePower();
+    cluster_->RunFor(5s);
+    cluster_->fabric().Heal();
+    GetCoordinator().disk().RestoreImage(coordinator_image);
+    cluster_->StartNode(GetCoordinator());
+    for (SimulatedNode* leaf : GetPair(other_leaf)) cluster_->StartNode(*leaf);
+    ForceImage(image);
+    if (blocks_witnesses) {
+      EXPECT_NONFATAL_FAILURE(ExpectAbortedOrInDoubt(), "SUM(amount) is 2,");
+    } else {
+      EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "0");
+    }
+  }
+}
+
 TEST_F(ForcedTransactionTest, CommitThatASuccessorHasRefusedStaysAborted) {
   for (const int later_failover_count : {0, 2}) {
-    StartWithTable(4);
-    const int first_id = FindId(*stale_leaf_, 1000);
-    std::string rows = fmt::format("({}, 0, 1)", first_id);
-    for (int id = first_id, count = 0; count < 8; ++count) {
-      id = FindId(*stale_leaf_, id + 1);
-      rows += fmt::format(", ({}, 0, 1)", id);
-    }
-    Execute("BEGIN");
-    Execute("INSERT INTO t VALUES " + rows);
-    cluster_->fabric().SetBlocked(stale_leaf_->name(), lost_leaf_->name(), true);
-    client_->SendQuery("COMMIT");
-    cluster_->RunFor(50ms);
-    stale_leaf_->LosePower();
-    const DiskImage image = stale_leaf_->disk().CaptureImage();
-    ASSERT_THAT(client_->ReadAnswer(), StartsWith("ERROR 1213"));
-    cluster_->fabric().Heal();
-    for (int count = 0; count <= later_failover_count; ++count) {
-      StopFirstLeaf();
-      cluster_->StartNode(*stale_leaf_);
-      ExpectHealthy();
-    }
-    Execute("UPDATE t SET tag = 0");
-    ForceImage(image);
+    ASSERT_NO_FATAL_FAILURE(ForceImageWithRefusedCommit(later_failover_count));
     EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "0") << later_failover_count;
   }
+}
+
+// Expected failure: journal/bugs/open/force-revives-refused-write-after-stale-images.md.
+TEST_F(ForcedTransactionTest, RefusedCommitStaysAbortedAfterManyFailovers) {
+  ASSERT_NO_FATAL_FAILURE(ForceImageWithRefusedCommit(/*later_failover_count=*/10));
+  EXPECT_NONFATAL_FAILURE(ExpectAbortedOrInDoubt(), "SUM(amount) is 9,");
 }
 
 TEST_F(ForcedTransactionTest, WithdrawalNeedsNoMasterAndNoOtherAggregator) {
