@@ -67,6 +67,14 @@ struct AccessCollector {
   bool allows_locked_tables = true;
 };
 
+// Must precede a statement's table lock, which would otherwise block the table for as long as
+// another session holds the backup lock.
+Status WaitForBackupLocks(TableLocks& table_locks) {
+  locking::ResourceSet accesses;
+  accesses.Add(locking::kDefinitions, Mode::kWrite);
+  return table_locks.AdmitStatement({}, accesses);
+}
+
 // Takes the lock that the LOCK clause of `command` asks for.
 Status LockAlteredTable(const sql::AlterTable& command, Session& session) {
   TableLocks& table_locks = session.table_locks();
@@ -75,6 +83,7 @@ Status LockAlteredTable(const sql::AlterTable& command, Session& session) {
     return OkStatus();
   }
   if (table_locks.Holds(TableLocks::Kind::kGlobal)) return MakeConflictingReadLockError();
+  TL_RETURN_IF_ERROR(WaitForBackupLocks(table_locks));
   session.SynchronizeMetadata();
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer table, OpenTable(command.table, 0, session));
   locking::ResourceSet resources;
@@ -97,6 +106,7 @@ Status LockRenamedTables(const AccessCollector& collector, Session& session) {
       !session.thread().lock_service().gate().HasConflictingLock(resources)) {
     return OkStatus();
   }
+  TL_RETURN_IF_ERROR(WaitForBackupLocks(session.table_locks()));
   return session.table_locks().Acquire(TableLocks::Kind::kStatement, resources);
 }
 

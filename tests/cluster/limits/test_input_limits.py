@@ -14,6 +14,7 @@ from pymysql.constants import COMMAND
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
 from tests.faults.kernel_features import deny_kernel_feature
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 def require_descriptors(connection_count):
@@ -342,16 +343,33 @@ def test_large_catalog_keeps_to_the_limit(start_cluster, kind, definition):
     assert max(peaks.values()) <= 1, peaks
 
 
+def restart_with_memory_limit(cluster, old_bytes, new_bytes):
+    cluster.stop()
+    path = cluster.directory / "cluster.json"
+    path.write_text(path.read_text().replace(str(old_bytes), str(new_bytes)))
+    cluster.run_command("start")
+
+
+@known_bug("journal/bugs/open/catalog-exceeds-memory-limit.md")
+def test_catalog_of_many_columns_keeps_to_a_lowered_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="1GiB")
+    with cluster.connect() as connection:
+        create_wide_table(connection, 1000)
+        for index in range(160):
+            query(connection, f"CREATE TABLE shop.t{index} LIKE shop.items")
+    restart_with_memory_limit(cluster, 1 << 30, 128 << 20)
+    with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
+        query(connection, "DROP TABLE shop.t0")
+    assert_known_bug_fixed(max(peaks.values()) <= 1, f"peak memory per limit: {peaks}")
+
+
 def test_catalog_keeps_to_a_lowered_limit(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="512MiB")
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE shop")
         for index in range(45):
             query(connection, f"CREATE VIEW shop.v{index} AS SELECT '{'a' * 260_000}' AS a")
-    cluster.stop()
-    path = cluster.directory / "cluster.json"
-    path.write_text(path.read_text().replace(str(512 << 20), str(128 << 20)))
-    cluster.run_command("start")
+    restart_with_memory_limit(cluster, 512 << 20, 128 << 20)
     with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
         query(connection, "DROP VIEW shop.v0")
     assert max(peaks.values()) <= 1, peaks

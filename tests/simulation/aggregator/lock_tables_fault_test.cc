@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <tuple>
@@ -236,6 +237,37 @@ TEST_F(LockTablesFaultTest, ReportsAWriteThatNeitherAnAggregatorNorALeafCouldRef
     EXPECT_THAT(Query("UNLOCK TABLES"),
                 testing::StartsWith(is_safe && writes ? "ERROR 1152" : "OK"));
   }
+}
+
+// An expected failure: journal/bugs/open/partitioned-aggregator-ignores-locks.md.
+TEST_F(LockTablesFaultTest, UnlockReportsAWriteOnALeafThatIsStillUnreachable) {
+  Start();
+  const SimulatedNode& leaf = GetLeafOfFirstRow();
+  Execute("LOCK TABLES t READ");
+  SeparateFromHolder(GetWriterNode());
+  SeparateFromHolder(leaf);
+  cluster_->RunFor(3s);
+  const bool has_written = writer_->Query("UPDATE t SET n = 1 WHERE id = 0") == "OK 1";
+  const bool has_unlocked = Query("UNLOCK TABLES") == "OK";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_written && has_unlocked) << "unreported write",
+                          "unreported write");
+}
+
+// An expected failure: journal/bugs/open/partitioned-aggregator-ignores-locks.md.
+TEST_F(LockTablesFaultTest, APartitionedAggregatorRefusesADroppedAccount) {
+  Start();
+  Execute("CREATE USER clerk IDENTIFIED BY 'password'");
+  Execute("GRANT SELECT ON shop.* TO clerk");
+  for (const SimulatedNode& node : cluster_->nodes()) {
+    if (&node != &GetHolderNode()) SeparateFromHolder(node);
+  }
+  cluster_->RunFor(5s);
+  ASSERT_EQ(writer_->Query("DROP USER clerk"), "OK");
+  cluster_->RunFor(5s);
+  TestClient clerk(&cluster_->simulator(), cluster_->client_environment(),
+                   GetHolderNode().GetMysqlAddress());
+  const std::string answer = clerk.LogIn("clerk", "password", "shop");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer, "OK"), "OK");
 }
 
 TEST_F(LockTablesFaultTest, WaitsForASchemaJobThatHasOutlivedItsAggregator) {

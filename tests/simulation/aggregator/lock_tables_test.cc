@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/simulation/aggregator/server_fixture.h"
 
@@ -127,6 +128,23 @@ TEST_F(LockTablesTest, LocksTheTableThatARunningChangeGivesTheName) {
   EXPECT_THAT(other_->Query("UPDATE items SET n = 1"), IsError(1205));
 }
 
+TEST_F(LockTablesTest, AChangeThatWaitsForTheBackupLockHoldsNoTableLock) {
+  ExecuteAll(*client_, {"SET lock_wait_timeout = 1"});
+  for (const char* change : {"ALTER TABLE notes ADD INDEX (n), LOCK = SHARED",
+                             "ALTER TABLE notes ADD INDEX (n), LOCK = EXCLUSIVE",
+                             "RENAME TABLE notes TO old_notes, items TO notes"}) {
+    SCOPED_TRACE(change);
+    ExecuteAll(*client_, {"LOCK INSTANCE FOR BACKUP", "FLUSH TABLES WITH READ LOCK"});
+    Start(*other_, change);
+    ExecuteAll(*client_, {"UNLOCK TABLES"});
+    simulator_.RunFor(1s);
+    EXPECT_EQ(Query("SELECT n FROM notes"), "0");
+    EXPECT_EQ(Query("DELETE FROM notes WHERE id = 0"), "OK");
+    ExecuteAll(*client_, {"UNLOCK INSTANCE"});
+    EXPECT_THAT(other_->ReadAnswer(), StartsWith("OK"));
+  }
+}
+
 TEST_F(LockTablesTest, AWaitingRenameGoesBeforeWaitingWrites) {
   for (const int aggregator_index : {0, 1}) {
     ExecuteAll(*client_, {"CREATE TABLE new_items LIKE items", "LOCK TABLES items WRITE"});
@@ -199,6 +217,26 @@ TEST_F(LockTablesTest, AlterTableHoldsTheLockOfItsClause) {
     EXPECT_THAT(client_->ReadAnswer(), StartsWith("OK"));
     EXPECT_THAT(other_->ReadAnswer(), testing::AnyOf("", "OK"));
   }
+}
+
+// An expected failure: journal/bugs/open/write-lock-starvation.md.
+TEST_F(LockTablesTest, AWaitingWriteLockBlocksLaterReadLocks) {
+  ExecuteAll(*client_, {"LOCK TABLES items READ"});
+  Start(*other_, "LOCK TABLES items WRITE");
+  const auto reader = ConnectAs(1, "root");
+  ExecuteAll(*reader, {"SET lock_wait_timeout = 1"});
+  const std::string answer = reader->Query("LOCK TABLES items READ");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsError(1205)), "OK");
+  ExecuteAll(*reader, {"UNLOCK TABLES"});
+  ExecuteAll(*client_, {"UNLOCK TABLES"});
+  EXPECT_EQ(other_->ReadAnswer(), "OK");
+}
+
+// An expected failure: journal/bugs/open/lock-aliases-not-enforced.md.
+TEST_F(LockTablesTest, RefusesAnAliasThatWasNotLocked) {
+  ExecuteAll(*client_, {"LOCK TABLES items READ"});
+  const std::string answer = Query("SELECT 'accepted' FROM items AS other_name");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsError(1100)), "accepted");
 }
 
 TEST_F(LockTablesTest, NeedsThePrivilegesOfMysql) {

@@ -1,0 +1,11 @@
+# A catalog that is already too large exceeds the memory limit (open)
+
+**Symptom.** After a restart with a lower `--memory-limit`, or after a `RESTORE`, a large catalog can take a node past its limit.
+For example, 180,000 columns take more than 128 MiB. The node logs a warning, and `RESTORE` returns one.
+
+**Cause.** An aggregator keeps every definition decoded in memory, and the master has six copies during a change. The
+[earlier fix](../fixed/limits/catalog-memory.md) refuses only growth, because refusing an existing catalog would make data unreachable.
+
+**Fix.** None was tried. Aggregators would have to decode definitions on demand, and voters to store changes instead of whole maps.
+
+**Test.** `test_catalog_of_many_columns_keeps_to_a_lowered_limit` is expected to fail.
