@@ -1,7 +1,7 @@
 # A catalog that is already too large exceeds the memory limit (open)
 
 **Symptom.** After a restart with a lower `--memory-limit`, or after a `RESTORE`, a large catalog can take a node past its limit.
-For example, 180,000 columns take more than 128 MiB. The node logs a warning, and `RESTORE` returns one.
+For example, 176,000 columns took an aggregator to 167% of 64 MiB. The node logs a warning, and `RESTORE` returns one.
 
 **Cause.** An aggregator keeps every definition decoded in memory, and the master has six copies during a change. The
 [earlier fix](../fixed/limits/catalog-memory.md) refuses only growth, because refusing an existing catalog would make data unreachable.

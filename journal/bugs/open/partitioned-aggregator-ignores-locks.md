@@ -2,7 +2,7 @@
 
 **Symptom.** An aggregator that is partitioned from a lock's holder together with a serving leaf can write to that leaf
 despite the lock. The holder gets error 1152 only once it reaches that leaf again, so an earlier `UNLOCK TABLES` succeeds.
-An aggregator that cannot get the current cluster map also keeps accepting dropped accounts.
+An aggregator that is partitioned from the master together with a serving pair also keeps accepting dropped accounts.
 
 **Cause.** [Table locks](../../../docs/internals/table-locks.md#failures) are leases, which expire on both nodes. The holder
 cannot distinguish the partition from the death of those nodes, which a lock must survive. An aggregator authenticates

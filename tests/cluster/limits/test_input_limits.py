@@ -355,9 +355,9 @@ def test_catalog_of_many_columns_keeps_to_a_lowered_limit(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="1GiB")
     with cluster.connect() as connection:
         create_wide_table(connection, 1000)
-        for index in range(160):
+        for index in range(175):
             query(connection, f"CREATE TABLE shop.t{index} LIKE shop.items")
-    restart_with_memory_limit(cluster, 1 << 30, 128 << 20)
+    restart_with_memory_limit(cluster, 1 << 30, 64 << 20)
     with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
         query(connection, "DROP TABLE shop.t0")
     assert_known_bug_fixed(max(peaks.values()) <= 1, f"peak memory per limit: {peaks}")

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 
+#include <algorithm>
 #include <array>
 #include <tuple>
 #include <vector>
@@ -258,8 +259,15 @@ TEST_F(LockTablesFaultTest, APartitionedAggregatorRefusesADroppedAccount) {
   Start();
   Execute("CREATE USER clerk IDENTIFIED BY 'password'");
   Execute("GRANT SELECT ON shop.* TO clerk");
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  const std::array<const SimulatedNode*, 3> minority = {&GetHolderNode(), &leaf,
+                                                        cluster_->FindPartner(leaf)};
   for (const SimulatedNode& node : cluster_->nodes()) {
-    if (&node != &GetHolderNode()) SeparateFromHolder(node);
+    if (std::ranges::count(minority, &node) != 0) continue;
+    for (const SimulatedNode* member : minority) {
+      cluster_->fabric().SetBlocked(member->name(), node.name(), true);
+      cluster_->fabric().SetBlocked(node.name(), member->name(), true);
+    }
   }
   cluster_->RunFor(5s);
   ASSERT_EQ(writer_->Query("DROP USER clerk"), "OK");
