@@ -21,6 +21,10 @@ Sums, averages and variances use a floating-point expansion, which is exact and 
 rows as last sort keys, as windows already did. This applies only inside a common table with several references, so other
 sums keep MySQL's last digits on a single partition.
 
+A column that is not functionally dependent on the group keys, as in `ANY_VALUE()`, came from the first row that the plan found.
+It now becomes an aggregate that keeps the row with the lowest primary key, so all such columns come from one row. Running the block
+once would have cost its references their conditions, so that happens only if a subquery reads the column.
+
 A block with a `LIMIT` or a volatile function runs once. That is decided for each block and not for each table, so a
 common table that joins a limited derived table keeps its own conditions.
 
@@ -45,5 +49,5 @@ Millions of instructions for a statement with two references, over 40,000 rows i
 
 ## Not covered
 
-`ANY_VALUE()`, and the choice among strings that a collation takes as equal, can still differ between references. A correlated
+The choice among strings that a collation takes as equal can still differ between references. A correlated
 volatile table with several references still gets error 1235.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/errors.h"
 #include "expression/aggregates/accumulator.h"
@@ -78,6 +79,57 @@ class StreamingAggregate final : public Aggregate {
   std::unique_ptr<Accumulator> accumulator_;
   bool accepts_null_;
   ExpressionPtr operand_;  // Null for COUNT(*).
+};
+
+// ANY_VALUE of the row with the lowest ORDER BY keys. The state, also the partial one, is a string
+// of that row's sort key and value.
+class LowestRowValue final : public Aggregate {
+ public:
+  LowestRowValue(AggregateCall aggregate_call, const DataType& type)
+      : Aggregate(std::move(aggregate_call), type.WithNullable(true)) {}
+
+  Status Add(RowView row, EvaluationContext& context, AggregateState& state) const override {
+    std::string key;
+    Value value;
+    for (const AggregateCall::OrderKey& part : call().order_by) {
+      TL_RETURN_IF_ERROR(part.expression->Evaluate(row, context, &value));
+      AppendKeyPart(value, part.expression->type(), part.order, &key);
+    }
+    if (!IsLowest(key, state)) return OkStatus();
+    TL_RETURN_IF_ERROR(call().arguments[0]->Evaluate(row, context, &value));
+    std::string bytes;
+    ByteWriter writer(&bytes);
+    writer.WriteString(key);
+    WriteValue(value, writer);
+    state.value.SetString(bytes);
+    return OkStatus();
+  }
+
+  Value ExportPartial(const AggregateState& state) const override {
+    return state.value.is_null() ? Value::String("") : state.value;
+  }
+
+  Status MergePartial(const Value& partial, EvaluationContext& /*context*/,
+                      AggregateState& state) const override {
+    ByteReader reader(partial.GetString());
+    if (!reader.empty() && IsLowest(reader.ReadString(), state)) state.value = partial;
+    return reader.ok() ? OkStatus() : MakeInvalidPartialError();
+  }
+
+  Status Finalize(const AggregateState& state, EvaluationContext& /*context*/,
+                  Value* result) const override {
+    result->SetNull();
+    if (state.value.is_null()) return OkStatus();
+    ByteReader reader(state.value.GetString());
+    std::ignore = reader.ReadString();
+    ReadValue(reader, result);
+    return reader.ok() ? OkStatus() : MakeInvalidPartialError();
+  }
+
+ private:
+  static bool IsLowest(std::string_view key, const AggregateState& state) {
+    return state.value.is_null() || key < ByteReader(state.value.GetString()).ReadString();
+  }
 };
 
 // Keeps the values of the arguments and of the ORDER BY keys of every row, or of every distinct
@@ -335,6 +387,10 @@ bool AcceptsArgumentCount(const AggregateCall& call) {
   return count == (call.function == FunctionId::kJsonObjectagg ? 2 : 1);
 }
 
+bool AcceptsOrder(const AggregateCall& call) {
+  return CollectsValues(call) || call.function == FunctionId::kAnyValue;
+}
+
 }  // namespace
 
 bool CollectsValues(const AggregateCall& call) {
@@ -351,7 +407,7 @@ StatusOr<AggregatePtr> MakeAggregate(AggregateCall call) {
   if (!IsAggregate(call.function)) {
     return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", name);
   }
-  if (!AcceptsArgumentCount(call) || (!call.order_by.empty() && !CollectsValues(call))) {
+  if (!AcceptsArgumentCount(call) || (!call.order_by.empty() && !AcceptsOrder(call))) {
     return MakeError(errors::kSyntax,
                      "Incorrect arguments in the call to the aggregate function '{}'", name);
   }
@@ -362,6 +418,8 @@ StatusOr<AggregatePtr> MakeAggregate(AggregateCall call) {
   if (kJsonAggregates.Contains(call.function))
     return std::make_shared<JsonAggregate>(std::move(call));
   const DataType argument_type = call.arguments.empty() ? DataType() : call.arguments[0]->type();
+  if (!call.order_by.empty())
+    return std::make_shared<LowestRowValue>(std::move(call), argument_type);
   if (FunctionSet{FunctionId::kBitAnd, FunctionId::kBitOr, FunctionId::kBitXor}.Contains(
           call.function) &&
       argument_type.IsBinaryString() && !argument_type.IsHexLiteral()) {
@@ -381,7 +439,7 @@ StatusOr<AggregatePtr> MakeReproducible(const AggregatePtr& function,
   AggregateCall call = function->call();
   if (std::exchange(call.is_reproducible, true)) return function;
   // Distinct values are sorted anyway.
-  if (CollectsValues(call) && !call.distinct) {
+  if (AcceptsOrder(call) && !call.distinct) {
     for (const ExpressionPtr& key : row_keys) call.order_by.push_back({key});
   }
   return MakeAggregate(std::move(call));

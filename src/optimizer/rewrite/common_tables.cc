@@ -1,8 +1,10 @@
 #include "optimizer/rewrite/common_tables.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
+#include "logical/functional_dependence.h"
 #include "logical/traversal.h"
 #include "optimizer/access_path/access_path.h"
 
@@ -24,11 +26,62 @@ void CollectRowKeys(const JoinGroup& group, const SlotTable& slots, ExpressionLi
   }
 }
 
-Status RemoveOrderDependence(LogicalQuery& query, const SlotTable& slots) {
+bool IsGroupKey(const Expression& value, const LogicalQuery& query) {
+  return std::ranges::any_of(query.group_keys,
+                             [&](const Expression& key) { return IsSameValue(key, value); });
+}
+
+// Calls `rewrite` for each expression of `query` that runs after its grouping.
+Status RewriteGroupReaders(LogicalQuery& query, absl::FunctionRef<Status(Expression&)> rewrite) {
+  for (Output& output : query.outputs) TL_RETURN_IF_ERROR(rewrite(output.value));
+  if (query.having != nullptr) TL_RETURN_IF_ERROR(rewrite(query.having));
+  for (OrderKey& key : query.order) TL_RETURN_IF_ERROR(rewrite(key.value));
+  for (LogicalWindow& window : query.windows) {
+    for (Expression& key : window.partition_keys) TL_RETURN_IF_ERROR(rewrite(key));
+    for (OrderKey& key : window.order_keys) TL_RETURN_IF_ERROR(rewrite(key.value));
+    for (plan::WindowFunction& function : window.functions) {
+      for (Expression& argument : function.arguments) TL_RETURN_IF_ERROR(rewrite(argument));
+      if (function.aggregate == nullptr) continue;
+      expression::AggregateCall call = function.aggregate->call();
+      for (Expression& argument : call.arguments) TL_RETURN_IF_ERROR(rewrite(argument));
+      TL_ASSIGN_OR_RETURN(function.aggregate, MakeAggregate(std::move(call)));
+    }
+  }
+  return OkStatus();
+}
+
+// Makes `query` read each column that can differ within a group, as in ANY_VALUE(), from an
+// aggregate instead of the group's first row. MakeReproducible() then decides its row.
+Status ChooseGroupRows(LogicalQuery& query, SlotTable& slots) {
+  const SlotSet varying = FindVaryingSlots(query, query.rollup.has_value());
+  std::map<Slot, Slot> chosen_slots;
+  const auto replace_column = [&](const Expression& node) -> Expression {
+    if (node->kind() == ExpressionKind::kSubquery || IsGroupKey(node, query)) return node;
+    if (!IsColumn(node) || !varying.contains(node->index())) return nullptr;
+    const auto [chosen, is_new] = chosen_slots.try_emplace(node->index());
+    const std::string name = "chosen " + std::string(slots.GetName(node->index()));
+    if (is_new) chosen->second = slots.Add(slots.GetType(node->index()).WithNullable(true), name);
+    return expression::MakeColumn(chosen->second, node->type(), name, node->coercibility());
+  };
+  TL_RETURN_IF_ERROR(RewriteGroupReaders(query, [&](Expression& value) -> Status {
+    TL_ASSIGN_OR_RETURN(value, expression::Rewrite(value, replace_column));
+    return OkStatus();
+  }));
+  for (const auto& [slot, chosen_slot] : chosen_slots) {
+    expression::AggregateCall call{.function = expression::FunctionId::kAnyValue,
+                                   .arguments = {slots.MakeReference(slot)}};
+    TL_ASSIGN_OR_RETURN(expression::AggregatePtr function, MakeAggregate(std::move(call)));
+    query.aggregates.push_back({chosen_slot, std::move(function)});
+  }
+  return OkStatus();
+}
+
+Status RemoveOrderDependence(LogicalQuery& query, SlotTable& slots) {
   ExpressionList row_keys;
   // The rows of a sorted derived table keep its order.
   const bool is_sorted = query.from.HasOrderedSource();
   if (!is_sorted) CollectRowKeys(query.from, slots, &row_keys);
+  if (query.is_grouped && !is_sorted) TL_RETURN_IF_ERROR(ChooseGroupRows(query, slots));
   for (plan::AggregateOutput& aggregate : query.aggregates) {
     TL_ASSIGN_OR_RETURN(aggregate.function, MakeReproducible(aggregate.function, row_keys));
   }
@@ -61,12 +114,22 @@ bool HasTotalOrder(const LogicalQuery& query) {
   });
 }
 
+// ChooseGroupRows() cannot change the slots that a subquery reads.
+bool HasSubqueryOfUngroupedColumn(const LogicalQuery& query) {
+  if (!query.is_grouped || query.subquery_inputs.empty()) return false;
+  const SlotSet varying = FindVaryingSlots(query, query.rollup.has_value());
+  return std::ranges::any_of(query.subquery_inputs, [&](const Expression& input) {
+    return ReadsAny(input, varying) && !IsGroupKey(input, query);
+  });
+}
+
 bool MustRunOnce(const logical::CommonBlock& block) {
   const LogicalQuery& query = *block.copies[0];
   if (block.is_correlated || query.outputs.empty()) return false;
   // A join can start even a single reference again, which could then skip other rows.
   if (block.skips_locked_rows && query.limit) return true;
-  return block.copies.size() > 1 && (query.is_volatile || (query.limit && !HasTotalOrder(query)));
+  return block.copies.size() > 1 && (query.is_volatile || (query.limit && !HasTotalOrder(query)) ||
+                                     HasSubqueryOfUngroupedColumn(query));
 }
 
 // Gives the tables of `shared` the locks that a locking clause has put on those of its `copy`.
