@@ -122,8 +122,17 @@ Status ShareFormerKey(const IndexCodec& index, PartitionId partition, Row row,
 // Returns whether the update itself can change no child, so that the order does not matter.
 bool CanCheckChildrenFirst(const WritableTable& table, RowView old_row, RowView new_row) {
   return std::ranges::all_of(table.children, [&](const ChildLink& link) {
-    return link.child != &table && link.key->state == catalog::SchemaState::kPublic &&
-           !HasCascade(link, old_row, new_row);
+    return link.child != &table && !HasCascade(link, old_row, new_row);
+  });
+}
+
+bool IsPublic(const ChildLink& link) { return link.key->state == catalog::SchemaState::kPublic; }
+
+// Returns whether a key can restrict the update, directly or after a cascade.
+bool CanBeRestricted(const WritableTable& table, RowView old_row, RowView new_row) {
+  return std::ranges::any_of(table.children, [&](const ChildLink& link) {
+    return !AreColumnsEqual(link.parent_columns, old_row, new_row) &&
+           (!IsCascading(link.key->on_update) || !link.child->children.empty());
   });
 }
 
@@ -205,16 +214,33 @@ Status RowWriter::WriteRow(const WritableTable& table, RowView old_row, RowView 
       return WriteRow(table, old_row, numbered_row);
     }
     // As in InnoDB, a child is then reported before a duplicate in the index that it references.
-    has_checked_children = checks_foreign_keys_ && cascade_depth_ == 0 &&
-                           CanCheckChildrenFirst(table, old_row, new_row);
-    if (has_checked_children)
-      TL_RETURN_IF_ERROR(ApplyActions(table, old_row, new_row, /*is_before_write=*/true));
+    if (checks_foreign_keys_ && cascade_depth_ == 0 &&
+        std::ranges::all_of(table.children, IsPublic)) {
+      has_checked_children = CanCheckChildrenFirst(table, old_row, new_row);
+      TL_RETURN_IF_ERROR(has_checked_children
+                             ? ApplyActions(table, old_row, new_row, /*is_before_write=*/true)
+                             : RejectDuplicate(table, old_row, new_row));
+    }
     TL_RETURN_IF_ERROR(table.writer.UpdateRow(old_row, new_row, entries_));
   }
   if (!checks_foreign_keys_) return OkStatus();
   TL_RETURN_IF_ERROR(RequireParents(table, old_row, new_row, ParentCheck::kDeferred));
   if (has_checked_children) return OkStatus();
   return ApplyActions(table, old_row, new_row, /*is_before_write=*/false);
+}
+
+Status RowWriter::RejectDuplicate(const WritableTable& table, RowView old_row, RowView new_row) {
+  if (may_skip_row_ || !CanBeRestricted(table, old_row, new_row)) return OkStatus();
+  Row locator;
+  TL_ASSIGN_OR_RETURN(const IndexCodec* index,
+                      table.writer.FindDuplicate(new_row, old_row, entries_, &locator));
+  if (index == nullptr) return OkStatus();
+  // The statement fails in any case, and its rollback undoes these cascades.
+  RowWriter cascades(frame_, entries_);
+  cascades.checks_parents_ = false;
+  TL_RETURN_IF_ERROR(cascades.ApplyActions(table, old_row, new_row, /*is_before_write=*/false,
+                                           index - table.writer.codecs().data()));
+  return MakeErrorFromText(errors::kDuplicateEntry, index->FormatDuplicateMessage(new_row));
 }
 
 Status RowWriter::CheckForeignKeys(const WritableTable& table, RowView old_row, RowView new_row) {
@@ -239,7 +265,7 @@ Status RowWriter::WriteSkippableRow(const WritableTable& table, RowView old_row,
 
 Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, RowView new_row,
                                  ParentCheck check) {
-  if (new_row.empty()) return OkStatus();
+  if (new_row.empty() || !checks_parents_) return OkStatus();
   for (const ParentLink& link : table.parents) {
     // The validation of a new foreign key, or of a conversion, could miss a child that is being
     // relocated.
@@ -265,11 +291,12 @@ Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, Ro
 }
 
 Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowView new_row,
-                               bool is_before_write) {
+                               bool is_before_write, ptrdiff_t last_index_position) {
   if (old_row.empty()) return OkStatus();
   for (const ChildLink& link : table.children) {
+    if (link.parent_index_position > last_index_position) break;
     // A key that can still be rolled back must not change rows, or make IGNORE skip one.
-    const bool is_public = link.key->state == catalog::SchemaState::kPublic;
+    const bool is_public = IsPublic(link);
     const bool has_action =
         IsCascading(new_row.empty() ? link.key->on_delete : link.key->on_update);
     const bool is_cascading = is_public && has_action;

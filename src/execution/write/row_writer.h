@@ -55,9 +55,13 @@ class RowWriter {
  private:
   Status RequireParents(const WritableTable& table, RowView old_row, RowView new_row,
                         ParentCheck check);
-  // With `is_before_write`, skips the cascading actions.
+  // Fails if `new_row` is a duplicate and a foreign key could restrict the update too. The error is
+  // the one that InnoDB finds first.
+  Status RejectDuplicate(const WritableTable& table, RowView old_row, RowView new_row);
+  // Applies the keys that reference the indexes up to `last_index_position`. With
+  // `is_before_write`, skips the cascading actions.
   Status ApplyActions(const WritableTable& table, RowView old_row, RowView new_row,
-                      bool is_before_write);
+                      bool is_before_write, ptrdiff_t last_index_position = PTRDIFF_MAX);
   Status Cascade(const ChildLink& link, const catalog::Table& parent, RowView old_key,
                  RowView new_row);
 
@@ -65,6 +69,7 @@ class RowWriter {
   EntryWriter& entries_;
   bool checks_foreign_keys_;
   RelocatedRows* relocated_rows_ = nullptr;
+  bool checks_parents_ = true;
   bool may_skip_row_ = false;
   int cascade_depth_ = 0;
 };
