@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "binder/binder.h"
+#include "binder/write_binder.h"
 #include "planner/distribution/distributed_planner.h"
 #include "planner/planner.h"
 
@@ -60,13 +61,7 @@ class StatementPlanner {
                     const LogicalQuery* query, plan::Insert& insert);
 
   // plan_modify.cc
-  Status BindRowRules(const Source& source, plan::WriteTarget& target);
-  StatusOr<plan::Assignment> BindAssignment(const Source& source, uint32_t position,
-                                            const sql::Expression& value, binder::Scope& scope);
-  Status BindAutomaticAssignments(const Source& source, plan::WriteTarget& target);
-  Status AddModifyTarget(Source& source, TableOperation operation, plan::Modify& modify);
   Status PlanModify(const LogicalQuery& query, plan::Modify modify);
-  Status CheckSubqueryTables(const catalog::Table& target) const;
 
   // statement_planner.cc. Completes `*root`, the plan of `query` in `result_`, which must write
   // `required` and what the assignments of `targets` read.
@@ -81,6 +76,7 @@ class StatementPlanner {
   LogicalStatement logical_{.max_work = context_.max_work};
   StatementPlan result_;
   binder::Binder binder_;
+  binder::WriteBinder writes_{binder_};
   DistributedPlanner planner_;
 };
 

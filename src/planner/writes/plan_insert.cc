@@ -285,7 +285,7 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
       return binder::MakeUnknownColumnError(*assignment.column, "field list");
     TL_ASSIGN_OR_RETURN(const uint32_t position, FindTargetColumn(table, assignment.column->name));
     TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
-                        BindAssignment(source, position, *assignment.value, scope));
+                        writes_.BindAssignment(source, position, *assignment.value, scope));
   }
   for (const std::string& name : std::span(logical_.variable_reads).subspan(first_variable_read)) {
     if (const auto variable = source_variables.extract(name))
@@ -320,7 +320,7 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
       binder_.state().RecordTableUse({table.database, table.name}, TableOperation::kSelect);
     }
   }
-  return BindAutomaticAssignments(source, insert.target);
+  return writes_.BindAutomaticAssignments(source, insert.target);
 }
 
 StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target,
@@ -333,7 +333,7 @@ StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target
     const DataType& type = values ? (*values)[insert.proposed_row.size()]->type() : column.type;
     insert.proposed_row.push_back(logical_.slots.Add(type, "new." + column.name));
   }
-  TL_RETURN_IF_ERROR(BindRowRules(*target.source, insert.target));
+  TL_RETURN_IF_ERROR(writes_.BindRowRules(*target.source, insert.target));
   return &insert;
 }
 
@@ -412,11 +412,11 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
         insert->evaluation_order.push_back(position);
     }
   }
-  const bool rows_read_target = !CheckSubqueryTables(*target.source->table).ok();
+  const bool rows_read_target = !writes_.CheckSubqueryTables(*target.source->table).ok();
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, nullptr, *insert));
   }
-  if (Status status = CheckSubqueryTables(*target.source->table); !status.ok()) {
+  if (Status status = writes_.CheckSubqueryTables(*target.source->table); !status.ok()) {
     if (binder_.tables().unaliased_subquery_tables().contains(target.source->table->id))
       return status;
     // In MySQL, the subquery of each row would see the rows before it.

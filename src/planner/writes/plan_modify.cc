@@ -15,17 +15,6 @@ namespace {
 
 using expression::FunctionId;
 
-// Returns the stored table that `column` belongs to.
-StatusOr<Source*> GetTargetSource(const binder::ScopeColumn& column,
-                                  std::string_view statement_name) {
-  if (column.source != nullptr && column.source->kind == Source::Kind::kTable) return column.source;
-  if (column.source == nullptr && !column.database.empty()) {
-    return MakeUnsupportedError("changing rows through a view");
-  }
-  return MakeError(errors::kTableNotUpdatable, "The target table {} of the {} is not updatable",
-                   column.table_alias, statement_name);
-}
-
 // Unique keys are checked row by row, so the result of an UPDATE of one depends on the order of its
 // rows. So does a DELETE from a table that references itself. Returns the order in which a single
 // server would find them: that of the changed key if only that key is searched, or else that of the
@@ -268,82 +257,13 @@ Status CheckJoinHasNoLimit(const sql::TableReference& tables,
 
 }  // namespace
 
-Status StatementPlanner::BindRowRules(const Source& source, plan::WriteTarget& target) {
-  const catalog::Table& table = *source.table;
-  target.table = source.table;
-  target.row.assign(source.slots.begin(), source.slots.end());
-  binder::Scope row = binder::MakeRowScope(source, logical_.slots);
-  for (uint32_t position = 0; position < table.columns.size(); ++position) {
-    const std::optional<std::string>& text = table.columns[position].generation_expression;
-    if (!text) continue;
-    TL_ASSIGN_OR_RETURN(Expression value, binder_.expressions().BindStoredExpression(*text, row));
-    target.generated_columns.push_back({position, std::move(value)});
-  }
-  for (const catalog::CheckConstraint& check : table.checks) {
-    if (!check.is_enforced || check.state == catalog::SchemaState::kDeleteOnly) continue;
-    TL_ASSIGN_OR_RETURN(Expression condition,
-                        binder_.expressions().BindStoredExpression(check.expression, row));
-    target.checks.push_back({check.name, std::move(condition)});
-  }
-  return OkStatus();
-}
-
-StatusOr<plan::Assignment> StatementPlanner::BindAssignment(const Source& source, uint32_t position,
-                                                            const sql::Expression& value,
-                                                            binder::Scope& scope) {
-  const catalog::Column& column = source.table->columns[position];
-  plan::Assignment assignment{position, nullptr};
-  if (value.kind == sql::Expression::Kind::kDefault && value.arguments.empty()) {
-    binder::Scope row = binder::MakeRowScope(source, logical_.slots);
-    TL_ASSIGN_OR_RETURN(assignment.value, binder_.expressions().BindDefault(column, row));
-    if (column.sequence_id != 0) assignment.value = expression::MakeConstant(Value::Int(0));
-    return assignment;
-  }
-  TL_ASSIGN_OR_RETURN(assignment.value,
-                      binder_.expressions().BindColumnValue(value, column.type, scope));
-  return assignment;
-}
-
-Status StatementPlanner::BindAutomaticAssignments(const Source& source, plan::WriteTarget& target) {
-  const std::vector<catalog::Column>& columns = source.table->columns;
-  binder::Scope empty_scope;
-  for (uint32_t position = 0; position < columns.size(); ++position) {
-    if (!columns[position].on_update_expression ||
-        std::ranges::find(target.assignments, position, &plan::Assignment::column) !=
-            target.assignments.end()) {
-      continue;
-    }
-    TL_ASSIGN_OR_RETURN(Expression value,
-                        binder_.expressions().BindStoredExpression(
-                            *columns[position].on_update_expression, empty_scope));
-    TL_ASSIGN_OR_RETURN(value, expression::MakeAutomaticValue(value, columns[position].type));
-    target.automatic_assignments.push_back({position, std::move(value)});
-  }
-  return OkStatus();
-}
-
-Status StatementPlanner::CheckSubqueryTables(const catalog::Table& target) const {
-  const std::vector<TableId>& tables = binder_.tables().subquery_tables();
-  if (std::ranges::find(tables, target.id) == tables.end()) return OkStatus();
-  return MakeError(errors::kTargetTableInSubquery,
-                   "You can't specify target table '{}' for update in FROM clause", target.name);
-}
-
-Status StatementPlanner::AddModifyTarget(Source& source, TableOperation operation,
-                                         plan::Modify& modify) {
-  source.lock.emplace();
-  source.is_written = true;
-  binder_.state().RecordTableUse({source.table->database, source.table->name}, operation);
-  return BindRowRules(source, modify.targets.emplace_back());
-}
-
 Status StatementPlanner::PlanModify(const LogicalQuery& query, plan::Modify modify) {
   SlotSet read_slots;
   for (const Expression& condition : query.from.conditions) CollectSlots(condition, &read_slots);
   for (const OrderKey& key : query.order) CollectSlots(key.value, &read_slots);
   SlotSet required;
   for (const plan::WriteTarget& target : modify.targets) {
-    TL_RETURN_IF_ERROR(CheckSubqueryTables(*target.table));
+    TL_RETURN_IF_ERROR(writes_.CheckSubqueryTables(*target.table));
     required.insert(target.row.begin(), target.row.end());
     for (const plan::Assignment& item : target.assignments) CollectSlots(item.value, &read_slots);
   }
@@ -376,29 +296,9 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
   LogicalQuery query{.from = std::move(from.group)};
   binder::Scope scope{.columns = std::move(from.columns), .query = &query};
   plan::Modify modify{.is_ignore = update.is_ignore};
-  std::vector<Source*> sources;
-  SlotSet foreign_reads;  // By the assignments so far, of other tables than their own.
   SlotSet early_reads;
-  for (const sql::Assignment& assignment : update.assignments) {
-    TL_ASSIGN_OR_RETURN(const binder::ScopeColumn column,
-                        binder::ResolveColumn(*assignment.column, scope));
-    TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(column, "UPDATE"));
-    const size_t index = std::ranges::find(sources, source) - sources.begin();
-    if (index == sources.size()) {
-      if (std::ranges::any_of(sources,
-                              [&](Source* other) { return other->table == source->table; })) {
-        return MakeUnsupportedError("updating one table under two aliases");
-      }
-      sources.push_back(source);
-      TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kUpdate, modify));
-    }
-    TL_ASSIGN_OR_RETURN(modify.targets[index].assignments.emplace_back(),
-                        BindAssignment(*source, column.position, *assignment.value, scope));
-    const Slot slot = source->first_slot + column.position;
-    if (foreign_reads.contains(slot)) early_reads.insert(slot);
-    AddAll(Subtract(GetSlots(modify.targets[index].assignments.back().value), source->slots),
-           &foreign_reads);
-  }
+  TL_ASSIGN_OR_RETURN(const std::vector<Source*> sources,
+                      writes_.BindUpdateTargets(update.assignments, scope, modify, &early_reads));
   TL_RETURN_IF_ERROR(binder_.queries().BindWhere(update.where, scope));
   const auto starts_with_derived_row = [&] {
     return HasConstantRow(*update.tables) ||
@@ -413,7 +313,7 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
         update.tables->kind == sql::TableReference::Kind::kJoin &&
         ReadsAssignedColumn(modify.targets[i]) &&
         (!IsUpdatedDuringJoin(*sources[i], query.from) || starts_with_derived_row());
-    TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
+    TL_RETURN_IF_ERROR(writes_.BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
   if (sources.size() > 1 && !starts_with_derived_row())
     ShareFirstTarget(sources, query.from, HasRightJoin(*update.tables), early_reads,
@@ -430,23 +330,8 @@ Status StatementPlanner::Plan(const sql::DeleteStatement& deletion) {
   LogicalQuery query{.from = std::move(from.group)};
   binder::Scope scope{.columns = std::move(from.columns), .query = &query};
   plan::Modify modify{.is_delete = true, .is_ignore = deletion.is_ignore};
-  for (const sql::TableName& name : deletion.targets.empty() ? from.aliases : deletion.targets) {
-    const auto column =
-        std::ranges::find_if(scope.columns.qualified, [&](const binder::ScopeColumn& item) {
-          return item.table_alias == name.name &&
-                 (name.database.empty() || item.database == name.database);
-        });
-    if (column == scope.columns.qualified.end()) {
-      return MakeError(errors::kUnknownTargetTable, "Unknown table '{}' in MULTI DELETE",
-                       name.name);
-    }
-    TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(*column, "DELETE"));
-    if (source->lock)
-      return MakeError(errors::kDuplicateAlias, "Not unique table/alias: '{}'", name.name);
-    TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kDelete, modify));
-    modify.targets.back().generated_columns.clear();
-    modify.targets.back().checks.clear();
-  }
+  TL_RETURN_IF_ERROR(writes_.BindDeleteTargets(
+      deletion.targets.empty() ? from.aliases : deletion.targets, scope, modify));
   TL_RETURN_IF_ERROR(binder_.queries().BindWhere(deletion.where, scope));
   TL_RETURN_IF_ERROR(binder_.queries().BindOrderAndLimit(deletion.order_by, deletion.limit, scope));
   return PlanModify(query, std::move(modify));

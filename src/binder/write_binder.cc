@@ -1,0 +1,139 @@
+#include "binder/write_binder.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "expression/coercion/coercion.h"
+
+namespace twinleaf::binder {
+namespace {
+
+// Returns the stored table that `column` belongs to.
+StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view statement_name) {
+  if (column.source != nullptr && column.source->kind == Source::Kind::kTable) return column.source;
+  if (column.source == nullptr && !column.database.empty()) {
+    return MakeUnsupportedError("changing rows through a view");
+  }
+  return MakeError(errors::kTableNotUpdatable, "The target table {} of the {} is not updatable",
+                   column.table_alias, statement_name);
+}
+
+}  // namespace
+
+Status WriteBinder::BindRowRules(const Source& source, plan::WriteTarget& target) {
+  const catalog::Table& table = *source.table;
+  target.table = source.table;
+  target.row.assign(source.slots.begin(), source.slots.end());
+  Scope row = MakeRowScope(source, binder_.state().statement.slots);
+  for (uint32_t position = 0; position < table.columns.size(); ++position) {
+    const std::optional<std::string>& text = table.columns[position].generation_expression;
+    if (!text) continue;
+    TL_ASSIGN_OR_RETURN(Expression value, binder_.expressions().BindStoredExpression(*text, row));
+    target.generated_columns.push_back({position, std::move(value)});
+  }
+  for (const catalog::CheckConstraint& check : table.checks) {
+    if (!check.is_enforced || check.state == catalog::SchemaState::kDeleteOnly) continue;
+    TL_ASSIGN_OR_RETURN(Expression condition,
+                        binder_.expressions().BindStoredExpression(check.expression, row));
+    target.checks.push_back({check.name, std::move(condition)});
+  }
+  return OkStatus();
+}
+
+StatusOr<plan::Assignment> WriteBinder::BindAssignment(const Source& source, uint32_t position,
+                                                       const sql::Expression& value, Scope& scope) {
+  const catalog::Column& column = source.table->columns[position];
+  plan::Assignment assignment{position, nullptr};
+  if (value.kind == sql::Expression::Kind::kDefault && value.arguments.empty()) {
+    Scope row = MakeRowScope(source, binder_.state().statement.slots);
+    TL_ASSIGN_OR_RETURN(assignment.value, binder_.expressions().BindDefault(column, row));
+    if (column.sequence_id != 0) assignment.value = expression::MakeConstant(Value::Int(0));
+    return assignment;
+  }
+  TL_ASSIGN_OR_RETURN(assignment.value,
+                      binder_.expressions().BindColumnValue(value, column.type, scope));
+  return assignment;
+}
+
+Status WriteBinder::BindAutomaticAssignments(const Source& source, plan::WriteTarget& target) {
+  const std::vector<catalog::Column>& columns = source.table->columns;
+  Scope empty_scope;
+  for (uint32_t position = 0; position < columns.size(); ++position) {
+    if (!columns[position].on_update_expression ||
+        std::ranges::find(target.assignments, position, &plan::Assignment::column) !=
+            target.assignments.end()) {
+      continue;
+    }
+    TL_ASSIGN_OR_RETURN(Expression value,
+                        binder_.expressions().BindStoredExpression(
+                            *columns[position].on_update_expression, empty_scope));
+    TL_ASSIGN_OR_RETURN(value, expression::MakeAutomaticValue(value, columns[position].type));
+    target.automatic_assignments.push_back({position, std::move(value)});
+  }
+  return OkStatus();
+}
+
+Status WriteBinder::CheckSubqueryTables(const catalog::Table& target) const {
+  const std::vector<TableId>& tables = binder_.tables().subquery_tables();
+  if (std::ranges::find(tables, target.id) == tables.end()) return OkStatus();
+  return MakeError(errors::kTargetTableInSubquery,
+                   "You can't specify target table '{}' for update in FROM clause", target.name);
+}
+
+Status WriteBinder::AddModifyTarget(Source& source, TableOperation operation,
+                                    plan::Modify& modify) {
+  source.lock.emplace();
+  source.is_written = true;
+  binder_.state().RecordTableUse({source.table->database, source.table->name}, operation);
+  return BindRowRules(source, modify.targets.emplace_back());
+}
+
+StatusOr<std::vector<Source*>> WriteBinder::BindUpdateTargets(
+    std::span<const sql::Assignment> assignments, Scope& scope, plan::Modify& modify,
+    SlotSet* early_reads) {
+  std::vector<Source*> sources;
+  SlotSet foreign_reads;  // By the assignments so far, of other tables than their own.
+  for (const sql::Assignment& assignment : assignments) {
+    TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*assignment.column, scope));
+    TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(column, "UPDATE"));
+    const size_t index = std::ranges::find(sources, source) - sources.begin();
+    if (index == sources.size()) {
+      if (std::ranges::any_of(sources,
+                              [&](Source* other) { return other->table == source->table; })) {
+        return MakeUnsupportedError("updating one table under two aliases");
+      }
+      sources.push_back(source);
+      TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kUpdate, modify));
+    }
+    TL_ASSIGN_OR_RETURN(modify.targets[index].assignments.emplace_back(),
+                        BindAssignment(*source, column.position, *assignment.value, scope));
+    const Slot slot = source->first_slot + column.position;
+    if (foreign_reads.contains(slot)) early_reads->insert(slot);
+    AddAll(Subtract(GetSlots(modify.targets[index].assignments.back().value), source->slots),
+           &foreign_reads);
+  }
+  return sources;
+}
+
+Status WriteBinder::BindDeleteTargets(std::span<const sql::TableName> names, const Scope& scope,
+                                      plan::Modify& modify) {
+  for (const sql::TableName& name : names) {
+    const auto column = std::ranges::find_if(scope.columns.qualified, [&](const ScopeColumn& item) {
+      return item.table_alias == name.name &&
+             (name.database.empty() || item.database == name.database);
+    });
+    if (column == scope.columns.qualified.end()) {
+      return MakeError(errors::kUnknownTargetTable, "Unknown table '{}' in MULTI DELETE",
+                       name.name);
+    }
+    TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(*column, "DELETE"));
+    if (source->lock)
+      return MakeError(errors::kDuplicateAlias, "Not unique table/alias: '{}'", name.name);
+    TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kDelete, modify));
+    modify.targets.back().generated_columns.clear();
+    modify.targets.back().checks.clear();
+  }
+  return OkStatus();
+}
+
+}  // namespace twinleaf::binder
