@@ -103,7 +103,9 @@ class ScanOperator : public Operator {
       return cursor->status();
     }
 
-    static Status ReadTruncatedTexts(const KeyRange& /*range*/) { return OkStatus(); }
+    static Status ReadTruncatedTexts(const KeyRange& /*range*/, const KeyIntervals& /*intervals*/) {
+      return OkStatus();
+    }
 
     access::PartitionAccess& partition;
     size_t max_count = 0;
@@ -192,8 +194,12 @@ class ScanOperator : public Operator {
 
     // See KeyInterval::needs_truncated_text. The searches of many values have such a range in
     // common, so it gets only a shared lock, and its rows none, unless an entry may match.
-    Status ReadTruncatedTexts(const KeyRange& range) {
+    Status ReadTruncatedTexts(const KeyRange& range, const KeyIntervals& intervals) {
       TL_RETURN_IF_ERROR(frame_.CountRow());
+      if (!scan_.locks_ranges_ && patch_ == nullptr && IsForward()) {
+        if (next_key_ < range.begin) TL_RETURN_IF_ERROR(FindNextKey(range, intervals.back()));
+        if (next_key_ >= range.end) return OkStatus();
+      }
       std::unique_ptr<Cursor> cursor =
           scan_.locks_ranges_ && patch_ == nullptr
               ? partition_.ScanAndLock(range, node_.direction,
@@ -215,6 +221,15 @@ class ScanOperator : public Operator {
 
    private:
     bool IsForward() const { return node_.direction == ScanDirection::kForward; }
+
+    // Seeks beyond `range`, up to the interval `last`, so that one seek covers many empty
+    // intervals.
+    Status FindNextKey(const KeyRange& range, const KeyInterval& last) {
+      const KeyRange remaining{range.begin, std::max(range.end, last.range.begin)};
+      const std::unique_ptr<Cursor> cursor = partition_.Scan(remaining, ScanDirection::kForward);
+      next_key_ = cursor->Next() ? cursor->key() : std::string_view(remaining.end);
+      return cursor->status();
+    }
 
     Status ReadBoundedRange(const KeyRange& range) {
       if (node_.distinct_part_count != 0) return ReadFirstRowsOfGroups(range);
@@ -424,6 +439,7 @@ class ScanOperator : public Operator {
     RowConsumer consume_;
     std::string value_;
     std::string row_key_;
+    std::string next_key_;  // No entry is between the start of the last FindNextKey() and this key.
     Row entry_row_;
     std::optional<KeyRange> bounds_;  // From plan::Scan::previous_key and last_key.
     std::string previous_position_;   // plan::Scan::previous_key, if the index has a patch.
@@ -452,9 +468,10 @@ class ScanOperator : public Operator {
     for (size_t i = 0; i < intervals->size(); ++i) {
       const KeyInterval& interval = (*intervals)[is_forward ? i : intervals->size() - 1 - i];
       if (interval.partition.value_or(partition) != partition) continue;
-      TL_RETURN_IF_ERROR(interval.is_point               ? reader.ReadPoint(interval.range.begin)
-                         : interval.needs_truncated_text ? reader.ReadTruncatedTexts(interval.range)
-                                                         : reader.ReadRange(interval.range));
+      TL_RETURN_IF_ERROR(interval.is_point ? reader.ReadPoint(interval.range.begin)
+                         : interval.needs_truncated_text
+                             ? reader.ReadTruncatedTexts(interval.range, *intervals)
+                             : reader.ReadRange(interval.range));
     }
     return OkStatus();
   }
