@@ -93,6 +93,8 @@ def run_mysql(port: int) -> Iterator[None]:
             f"--port={port}",
             "--socket=mysql.sock",
             "--mysqlx=OFF",
+            # A background thread would otherwise change statistics, and so plans, at any time.
+            "--innodb-stats-auto-recalc=OFF",
             "--default-time-zone=+00:00",
         ]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:

@@ -37,3 +37,12 @@ def evaluate_expression(port, expression, number):
 def test_only_mysql_loses_the_value(expression, number, answers, mysql_port, cluster):
     ports = (mysql_port, cluster.mysql_ports[0])
     assert tuple(evaluate_expression(port, expression, number) for port in ports) == answers
+
+
+def test_only_mysql_declares_a_text_as_decimal(mysql_port, cluster):
+    """A driver that trusts MySQL's type fails to decode the value."""
+    for port, expected_type in [(mysql_port, "decimal"), (cluster.mysql_ports[0], "text")]:
+        with connect(port) as connection:
+            outcome = execute(connection, "SELECT NULLIF(?, 1.5)", [Parameter("STRING", "abc")])
+        assert list(outcome.rows) == [(b"abc",)]
+        assert outcome.types[0].startswith(expected_type)

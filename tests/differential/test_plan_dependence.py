@@ -14,6 +14,7 @@ SETUP = [
     "INSERT INTO b (id, k) VALUES (1, 1), (7, 7)",
     "CREATE TABLE levels (id INT PRIMARY KEY, e ENUM('low', 'high'))",
     "INSERT INTO levels VALUES (1, 'low'), (7, 'high')",
+    "ANALYZE TABLE a, b, levels",
     "SET @count = 0",
 ]
 ADD_ROWS = "INSERT INTO a (id, k) VALUES " + ", ".join(f"({n}, {n})" for n in range(10, 500))
@@ -66,6 +67,15 @@ CASES = {
         [0, 10],
         10,
     ),
+    "outer_joined_read_before_assignment": Case(
+        [
+            "UPDATE a {} LEFT JOIN b USING (id) SET total = a.k, a.k = 2 WHERE a.k = 1",
+            READ_TOTAL,
+        ],
+        "IGNORE INDEX (k)",
+        [1, 2],
+        1,
+    ),
     "upsert": Case(
         [UPSERT + "(SELECT MAX(id) + COUNT(*) FROM a x {})", READ_COPY],
         "IGNORE INDEX (PRIMARY, k)",
@@ -114,6 +124,15 @@ CASES = {
         "c,",
         [1, 2],
         2,
+    ),
+    "window_average_of_a_quotient": Case(
+        [
+            "SELECT quotient = average FROM (SELECT id / 3 quotient, "
+            "AVG(id / 3) OVER (PARTITION BY id) average FROM levels {} WHERE id = 1) d"
+        ],
+        "IGNORE INDEX (PRIMARY)",
+        [0, 1],
+        0,
     ),
     "rollup_enum": Case(
         [

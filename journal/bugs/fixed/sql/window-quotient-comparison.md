@@ -14,5 +14,8 @@ operand reads a window function, it casts the quotients among the others to that
 MySQL rounds more: its `id / 3 * COUNT(*) OVER ()` is 0.9999 for three rows, and its `AVG(id / 3) OVER ()` of one row is
 0.33330000. We keep 1.0000 and 0.33333333, which is why the cast takes the window's scale and not the quotient's own.
 
+As two columns of a derived table, the quotient and its average are therefore unequal. They are in MySQL too if it reads the row by its
+primary key, but not if it scans the table. `test_plan_dependence.py` shows both answers.
+
 **Test.** `tests/sql/answers/window_quotients.test`, `test_quotient_equals_its_own_window_average` and
 `test_nested_quotient_equals_its_window_value`.
