@@ -24,13 +24,13 @@ differed in their value or type and 15 in an error. For commit fbb7d93, those we
 | Case | MySQL 8.4 | Outcome |
 |---|---|---|
 | `NULLIF(?, 1.5)` with `'abc'` | `abc`, declared as a `DECIMAL` | Fixed by an entry of the [coercion table](../../../design/coercion-table.md). The result is declared as text, which a driver can read |
-| An `UPDATE` that violates a unique key and a restricting foreign key | The error of the earlier index, and within one index 1451 | Fixed: the children are checked before the row is written. A row with a cascade or a key to its own table is written first, and still gets 1062 |
+| An `UPDATE` that violates a unique key and a restricting foreign key | The error of the earlier index, and within one index 1451 | Fixed: the children are checked before the row is written. With a cascade or a key to its own table, the update looks for a duplicate first, and then applies the keys up to that index |
 | `CAST(IFNULL(?, ?) AS TIME)` | NULL for -100 and midnight for 101112, but the right times for literals | Kept: MySQL is inaccurate |
 | A `YEAR` beside a `TINYINT` | -24 for 2024, only in the binary protocol | Kept |
 | `STRCMP` in JSON | `true` for -1 | Kept |
 | `JSON_VALID` of bytes in a check | False for valid JSON, so the column accepts only NULL | Kept, because tables of earlier releases rely on it |
 
-The other differences of that run were not reduced to cases.
+The other differences of that run were not reduced to cases. [A remainder is open](../../open/mixed-operand-types.md).
 
 **Tests.** `column_conversions.test`, `parameter_types.test` and `foreign_key_order.test` in `tests/sql/answers`.
 `tests/differential/test_conversion_accuracy.py` has both answers of each kept case.
