@@ -90,13 +90,14 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Open bugs
 
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
+- [FORCE can commit a refused write from stale disk images (open)](bugs/open/force-revives-refused-write-after-stale-images.md)
 - [No search uses a global key with a prefix (open)](bugs/open/global-prefix-key-unused.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
-- [A partitioned aggregator ignores table locks and account changes (open)](bugs/open/partitioned-aggregator-ignores-locks.md)
 - [Rare expressions with operands of unrelated types differ from MySQL (open)](bugs/open/mixed-operand-types.md)
+- [A partitioned aggregator ignores table locks and account changes (open)](bugs/open/partitioned-aggregator-ignores-locks.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)

@@ -23,7 +23,7 @@ make data unreachable. So the copies themselves had to go. Peaks during one `DRO
 | The compression buffer of a proposal is not filled with zeros | 93 to 94% | 74 to 75% |
 
 **What cannot be removed.** An aggregator needs every definition in memory to serve without a master, and an operator can choose any
-limit below that. For example, 180,000 columns take more than 128 MiB once they are decoded. A node with such a catalog now logs a
+limit below that. A node with such a catalog now logs a
 warning with both sizes, and `RESTORE` returns one. The master still has six copies during a change. Fewer would need voters that
 store changes instead of whole maps.
 
