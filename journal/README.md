@@ -458,6 +458,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A locking read with LIMIT took the order of its subquery](bugs/fixed/transactions/subquery-order-in-locking-read.md)
 - [UNLOCK TABLES did not commit](bugs/fixed/transactions/unlock-tables-commit.md)
 - [A locking read saw its unlocked tables outside the snapshot](bugs/fixed/transactions/unlocked-table-snapshot.md)
+- [A write of another table ended a table lock](bugs/fixed/transactions/unrelated-write-ends-table-lock.md)
 - [Ten connections held one GET_LOCK](bugs/fixed/transactions/user-lock-added-threads.md)
 - [GET_LOCK failed for 11 s after a network cut had healed](bugs/fixed/transactions/user-lock-after-healed-cut.md)
 - [A GET_LOCK holder committed after its aggregator's restart](bugs/fixed/transactions/user-lock-fast-restart.md)

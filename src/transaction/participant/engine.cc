@@ -92,8 +92,10 @@ void Engine::HandlePrimaryStopped(PartitionId id) {
 }
 
 void Engine::HandleCommitted(PartitionId id, Lsn lsn) {
-  table_lock_fence_.NoteCommit();
-  if (const auto& partition = shard_.FindPartition(id)) partition->HandleCommitted(lsn);
+  const auto& partition = shard_.FindPartition(id);
+  if (partition == nullptr) return;
+  table_lock_fence_.NoteCommit(*partition, lsn);
+  partition->HandleCommitted(lsn);
 }
 
 void Engine::HandleLeaseRestored(PartitionId id) {

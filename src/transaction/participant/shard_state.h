@@ -191,6 +191,7 @@ struct ShardState : EngineDependencies {
   RefusalLog refusals;
   RequestStatistics statistics;
   std::optional<MonotonicTime> last_commit_time;  // Of a record of any primary.
+  TableWriteTimes table_write_times;
   // Since when the map says that this leaf is stopping.
   std::optional<MonotonicTime> stop_time;
 

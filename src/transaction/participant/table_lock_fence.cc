@@ -1,6 +1,7 @@
 #include "transaction/participant/table_lock_fence.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/errors.h"
 
@@ -24,6 +25,15 @@ bool HasConflict(const locking::ResourceSet& locked, const auto& tables, Mode mo
 TableLockFence::TableLockFence(ShardState* shard) : shard_(shard) {
   shard->transport->SetHandler(rpc::Service::kTableLock,
                                [this](const rpc::Message& message) { HandleMessage(message); });
+}
+
+void TableLockFence::NoteCommit(Partition& partition, Lsn lsn) {
+  const MonotonicTime now = GetTime();
+  shard_->last_commit_time = now;
+  PendingTableWrites& writes = partition.pending_table_writes();
+  for (; !writes.empty() && writes.front().first <= lsn; writes.pop_front()) {
+    shard_->table_write_times[writes.front().second] = now;
+  }
 }
 
 void TableLockFence::HandlePeerLost(const Peer& peer) {
@@ -107,7 +117,9 @@ std::optional<locking::LockReply> TableLockFence::HandleRequest(
   }
   if (!reply) return reply;
   reply->set_map_version(shard_->control->GetMap()->version());
-  if (request.needs_write_report()) *reply->mutable_write_report() = MakeWriteReport();
+  if (request.needs_write_report()) {
+    *reply->mutable_write_report() = MakeWriteReport(holder.resources);
+  }
   return reply;
 }
 
@@ -142,7 +154,29 @@ bool TableLockFence::IsDrained(const locking::LockRegistry::Entry& lock, Holder&
   return true;
 }
 
-locking::WriteReport TableLockFence::MakeWriteReport() const {
+std::optional<MonotonicTime> TableLockFence::FindConflictTime(
+    uint64_t coordinator_id, const locking::ResourceSet& locked) const {
+  const auto has_conflict = [&](const BranchPointer& branch) {
+    return HasConflict(locked, branch->tables, Mode::kWrite);
+  };
+  if (std::ranges::any_of(shard_->branches.ListCoordinator(coordinator_id), has_conflict)) {
+    return GetTime();
+  }
+  std::optional<MonotonicTime> conflict_time;
+  const TableWriteTimes& times = shard_->table_write_times;
+  for (auto entry = times.lower_bound({coordinator_id, 0});
+       entry != times.end() && entry->first.coordinator_id == coordinator_id; ++entry) {
+    const TableId table_id = entry->first.table_id;
+    if (conflict_time < entry->second &&
+        (table_id == TableWriter::kUnknownTableId ||
+         HasConflict(locked, std::array{access::TableVersion{table_id}}, Mode::kWrite))) {
+      conflict_time = entry->second;
+    }
+  }
+  return conflict_time;
+}
+
+locking::WriteReport TableLockFence::MakeWriteReport(const locking::ResourceSet& locked) const {
   const MonotonicTime now = GetTime();
   locking::WriteReport report;
   report.set_uptime_nanoseconds((now - start_time_).count());
@@ -150,9 +184,12 @@ locking::WriteReport TableLockFence::MakeWriteReport() const {
     return report;
   }
   const auto add_writer = [&](uint64_t coordinator_id, MonotonicTime write_time) {
+    const std::optional<MonotonicTime> conflict_time = FindConflictTime(coordinator_id, locked);
+    if (!conflict_time) return;
     locking::WriteReport::Writer& writer = *report.add_writers();
     writer.set_thread_id(coordinator_id);
-    writer.set_idle_nanoseconds((now - std::min(write_time, *shard_->last_commit_time)).count());
+    writer.set_idle_nanoseconds(
+        (now - std::min({write_time, *conflict_time, *shard_->last_commit_time})).count());
   };
   for (const auto& [id, write_time] : former_write_times_) add_writer(id, write_time);
   for (const auto& [id, peer] : shard_->peers) {

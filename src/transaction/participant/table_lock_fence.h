@@ -26,9 +26,9 @@ class TableLockFence {
     return holders_.empty() || CheckLocks(peer, request_id, partition, program);
   }
 
-  // Call the first when records of a primary have been committed, and the second before `peer` is
+  // Call the first when `partition` has committed up to `lsn`, and the second before `peer` is
   // destroyed.
-  void NoteCommit() { shard_->last_commit_time = GetTime(); }
+  void NoteCommit(Partition& partition, Lsn lsn);
   void HandlePeerLost(const Peer& peer);
 
  private:
@@ -51,7 +51,10 @@ class TableLockFence {
                                                   const locking::LockRequest& request);
   // Returns whether the fenced coordinators can no longer change what the holder of `lock` reads.
   bool IsDrained(const locking::LockRegistry::Entry& lock, Holder& holder) const;
-  locking::WriteReport MakeWriteReport() const;
+  // Returns the last time at which the coordinator may have changed a table of `locked`, if any.
+  std::optional<MonotonicTime> FindConflictTime(uint64_t coordinator_id,
+                                                const locking::ResourceSet& locked) const;
+  locking::WriteReport MakeWriteReport(const locking::ResourceSet& locked) const;
   void RemoveExpiredLocks();
   void AskForRelease(locking::LockId id, const Holder& holder) const;
 

@@ -240,6 +240,39 @@ TEST_F(LockTablesFaultTest, ReportsAWriteThatNeitherAnAggregatorNorALeafCouldRef
   }
 }
 
+TEST_F(LockTablesFaultTest, SurvivesUnfencedWritesThatChangeNoLockedTable) {
+  for (const auto& [sql, expected] : {std::pair("UPDATE other SET n = 1 WHERE id = 0", "OK 1"),
+                                      {"UPDATE t SET n = 1", "ERROR 1213"}}) {
+    Start();
+    Execute("CREATE TABLE other (id INT PRIMARY KEY, n INT)");
+    Execute("INSERT INTO other VALUES (0, 0)");
+    ASSERT_EQ(writer_->Query("UPDATE t SET n = 5 WHERE id = 0"), "OK 1");
+    const SimulatedNode& leaf = GetLeafOfFirstRow();
+    Execute("LOCK TABLES t READ");
+    SeparateFromHolder(GetWriterNode());
+    SeparateFromHolder(leaf);
+    cluster_->RunFor(3s);
+    ASSERT_THAT(writer_->Query(sql), testing::StartsWith(expected));
+    cluster_->fabric().Heal();
+    cluster_->RunFor(2s);
+    EXPECT_EQ(Query(kSum), "5") << sql;
+    EXPECT_EQ(Query("UNLOCK TABLES"), "OK") << sql;
+  }
+}
+
+TEST_F(LockTablesFaultTest, TheGlobalReadLockReportsAnUnfencedWriteOfAnyTable) {
+  Start();
+  const SimulatedNode& leaf = GetLeafOfFirstRow();
+  Execute("FLUSH TABLES WITH READ LOCK");
+  SeparateFromHolder(GetWriterNode());
+  SeparateFromHolder(leaf);
+  cluster_->RunFor(3s);
+  ASSERT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+  cluster_->fabric().Heal();
+  cluster_->RunFor(2s);
+  EXPECT_THAT(Query("UNLOCK TABLES"), IsError(1152));
+}
+
 // An expected failure: journal/bugs/open/partitioned-aggregator-ignores-locks.md.
 TEST_F(LockTablesFaultTest, UnlockReportsAWriteOnALeafThatIsStillUnreachable) {
   Start();

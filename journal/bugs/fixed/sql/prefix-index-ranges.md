@@ -33,7 +33,7 @@ and with `FOR UPDATE` 50 instead of 24. Those are the best of nine runs on a hea
 23, and 56 against 28. Other indexes, and collations without ignorable characters, are unaffected.
 
 A forward read without locks now seeks past the end of a probe, and skips the probes before the entry that it finds. Among 2,000 random
-addresses, Callgrind counted 129,000 instructions for a statement instead of 204,000. That seek can wait for a commit of the neighbouring
+addresses, Callgrind counted 129,000 instructions for a statement instead of 204,000, against 72,000 before the fix. That seek can wait for a commit of the neighbouring
 entry. The keys of all probes are still built. A locking read still opens each probe, because one lock of the whole gap would block
 the insertion of other texts.
 

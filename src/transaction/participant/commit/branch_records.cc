@@ -95,6 +95,18 @@ void DeletePreparedState(const Branch& branch, std::string* metadata) {
   }
 }
 
+// Notes that the record at `lsn` has the writes of `branch`.
+void NoteTableWrites(ShardState& shard, const Branch& branch, Lsn lsn) {
+  const MonotonicTime now = shard.clock.GetMonotonicTime();
+  const auto note_table = [&](TableId table_id) {
+    const TableWriter writer{branch.id.coordinator_id, table_id};
+    shard.table_write_times[writer] = now;
+    branch.partition->pending_table_writes().emplace_back(lsn, writer);
+  };
+  if (branch.tables.empty()) note_table(TableWriter::kUnknownTableId);
+  for (const access::TableVersion& table : branch.tables) note_table(table.table_id);
+}
+
 // `type` is kPrepare or kStagedCommit. The record also has the mutations of `metadata`.
 Lsn AppendPreparedState(const ShardState& shard, RecordType type, Branch& branch,
                         Timestamp timestamp, std::string metadata) {
@@ -141,6 +153,7 @@ Lsn AppendCommitRecord(ShardState& shard, Branch& branch, std::string_view outpu
     const Lsn lsn = AppendPreparedState(shard, RecordType::kStagedCommit, branch, timestamp,
                                         std::move(metadata));
     branch.write_set->lsn = lsn;
+    NoteTableWrites(shard, branch, lsn);
     return lsn;
   }
   const auto write_set = CreateWriteSet(shard, branch, WriteSet::State::kPending, timestamp);
@@ -150,14 +163,17 @@ Lsn AppendCommitRecord(ShardState& shard, Branch& branch, std::string_view outpu
     increment.counter->value_lsn = write_set->lsn;
   }
   partition.versions().AddWriteSet(write_set);
+  NoteTableWrites(shard, branch, write_set->lsn);
   return write_set->lsn;
 }
 
 Lsn AppendPrepareRecord(ShardState& shard, Branch& branch, const Participants& participants) {
   TL_CHECK(branch.commit_dependency == nullptr);
   branch.participants = participants;
-  return AppendPreparedState(shard, RecordType::kPrepare, branch, shard.clock.CreateTimestamp(),
-                             {});
+  const Lsn lsn =
+      AppendPreparedState(shard, RecordType::kPrepare, branch, shard.clock.CreateTimestamp(), {});
+  NoteTableWrites(shard, branch, lsn);
+  return lsn;
 }
 
 Lsn AppendVoteRecord(const Branch& branch) {

@@ -11,6 +11,7 @@
 #include "transaction/participant/partition/commit_pipeline.h"
 #include "transaction/participant/partition/schema_versions.h"
 #include "transaction/participant/partition/timestamp_limits.h"
+#include "transaction/participant/table_write_times.h"
 #include "transaction/participant/versions/version_store.h"
 
 namespace twinleaf::transaction {
@@ -103,6 +104,7 @@ class Partition {
   // After FORCE, the partition may have lost the records of transactions that started at or before
   // this. It does not report them as aborted.
   Timestamp withheld_timestamp = 0;
+  PendingTableWrites& pending_table_writes() { return pending_table_writes_; }
 
  private:
   Lsn AppendWithCeiling(const Record& record, Urgency urgency, Timestamp ceiling);
@@ -123,6 +125,7 @@ class Partition {
   LockTable locks_;
   EscrowTable escrow_;
   DrainState drain_;
+  PendingTableWrites pending_table_writes_;
 };
 
 }  // namespace twinleaf::transaction
