@@ -169,6 +169,9 @@ class DataSession {
   // Returns whether the statement's reads use a snapshot that concurrent writes cannot invalidate.
   virtual bool IsSnapshotPinned() const { return true; }
 
+  // Returns the timestamp of the last commit that a pinned snapshot can see, or zero without one.
+  virtual uint64_t GetSnapshotTimestamp() const { return 0; }
+
   // Returns null if the transaction has no write conflict with its snapshot.
   virtual const WriteConflicts* GetWriteConflicts() const { return nullptr; }
 
@@ -198,6 +201,9 @@ class DataClient {
   virtual ~DataClient() = default;
 
   virtual uint32_t GetPartitionCount() const = 0;
+
+  // Returns a timestamp above this thread's commits so far, and below those that start later.
+  virtual uint64_t ReadClock() { return 0; }
 
   // Sends nothing, and takes little memory until the session is used.
   virtual std::unique_ptr<DataSession> CreateSession() = 0;

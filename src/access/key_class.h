@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "access/sorted_run.h"
+#include "base/bytes.h"
 
 namespace twinleaf::access {
 
@@ -17,6 +18,11 @@ enum class KeyClass : uint8_t {
   // Temporary data of a bulk job. It is refused while the disk is nearly full.
   kBulk,
 };
+
+// Returns the id of the index or sequence that the kOrdinary `key` belongs to.
+inline uint32_t GetStorageId(std::string_view key) {
+  return ByteReader(key).ReadBigEndian<uint32_t>() - (uint32_t{1} << 24);
+}
 
 inline KeyClass ClassifyKey(std::string_view key) {
   // The keys of kMoveRecordStorageId; see docs/internals/storage-format.md.

@@ -13,10 +13,6 @@
 namespace twinleaf::catalog {
 namespace {
 
-constexpr std::string_view kTablePrefix = "table/";
-constexpr std::string_view kViewPrefix = "view/";
-constexpr const char* kNextIdKey = "next_id";
-
 std::string MakeDatabaseKey(std::string_view name) {
   return fmt::format("{}{}", kDatabasePrefix, name);
 }

@@ -7,6 +7,15 @@ namespace twinleaf::catalog {
 
 // The key of a database's catalog entry is this prefix and the database's name.
 inline constexpr std::string_view kDatabasePrefix = "database/";
+inline constexpr std::string_view kTablePrefix = "table/";
+inline constexpr std::string_view kViewPrefix = "view/";
+inline constexpr const char* kNextIdKey = "next_id";
+
+// Returns whether Catalog::Decode() reads the entry `key`.
+inline bool IsDefinitionKey(std::string_view key) {
+  return key.starts_with(kDatabasePrefix) || key.starts_with(kTablePrefix) ||
+         key.starts_with(kViewPrefix) || key == kNextIdKey;
+}
 
 }  // namespace twinleaf::catalog
 

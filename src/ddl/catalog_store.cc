@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "ddl/parallel.h"
+#include "ddl/schema_change_log.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -53,6 +54,8 @@ StatusOr<SnapshotPointer> CatalogStore::Synchronize() {
 Status CatalogStore::Submit(const catalog::CatalogEditor& editor) {
   topology::MapChange change;
   *change.mutable_catalog() = editor.change();
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, GetSnapshot());
+  TL_RETURN_IF_ERROR(LogSchemaChange(resources_, *snapshot->catalog, *change.mutable_catalog()));
   return AwaitStatus([&](StatusCallback callback) {
     resources_.control_client->SubmitChange(std::move(change), std::move(callback));
   });

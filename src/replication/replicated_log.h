@@ -99,6 +99,20 @@ class ReplicatedLog {
     return nullptr;
   }
 
+  // Like CreateReader(), but `partitions` need no copy here: the reader also returns the retained
+  // records of the copies that this boot has discarded.
+  virtual std::shared_ptr<storage::CommittedLogReader> CreateHistoryReader(
+      std::span<const PartitionId> /*partitions*/, WallTime /*start_time*/) {
+    return nullptr;
+  }
+
+  // Lets a `reader` that has reached its end continue with what `partitions` have committed since.
+  // Returns false if one of them has no copy here; the reader is extended nevertheless.
+  virtual bool ExtendReader(storage::CommittedLogReader& /*reader*/,
+                            std::span<const PartitionId> /*partitions*/) {
+    return false;
+  }
+
   // Returns whether a copy may never catch up unless large writes slow down.
   virtual bool IsCatchUpTooSlow() const { return false; }
 

@@ -123,12 +123,27 @@ void ShardReplicator::RunWhenWitnessed(PartitionId partition, Task task) {
 
 std::shared_ptr<storage::CommittedLogReader> ShardReplicator::CreateReader(
     std::span<const PartitionId> partitions, WallTime start_time) {
+  auto reader = std::make_shared<storage::CommittedLogReader>(
+      log_writer_.get(), std::map<PartitionId, Lsn>(), start_time);
+  return ExtendReader(*reader, partitions) ? reader : nullptr;
+}
+
+std::shared_ptr<storage::CommittedLogReader> ShardReplicator::CreateHistoryReader(
+    std::span<const PartitionId> partitions, WallTime start_time) {
+  auto reader = CreateReader({}, start_time);
+  reader->IncludeDiscardedCopies();
+  reader->ReadBeyondEndLsns();
+  ExtendReader(*reader, partitions);
+  return reader;
+}
+
+bool ShardReplicator::ExtendReader(storage::CommittedLogReader& reader,
+                                   std::span<const PartitionId> partitions) {
   std::map<PartitionId, Lsn> end_lsns;
-  for (const PartitionId id : partitions) {
-    if (FindCopy(id) == nullptr) return nullptr;
-    end_lsns[id] = GetCommittedPosition(id).lsn;
-  }
-  return std::make_shared<storage::CommittedLogReader>(log_writer_.get(), end_lsns, start_time);
+  for (const PartitionId id : partitions) end_lsns[id] = GetCommittedPosition(id).lsn;
+  reader.Extend(end_lsns);
+  return std::ranges::all_of(partitions,
+                             [this](PartitionId id) { return FindCopy(id) != nullptr; });
 }
 
 void ShardReplicator::ReportCorruption(PartitionId partition) {

@@ -34,6 +34,10 @@ class ShardReplicator final : public ReplicatedLog {
   bool HasLease(PartitionId partition) override;
   LogPosition GetCommittedPosition(PartitionId partition) const override;
   void RunWhenWitnessed(PartitionId partition, Task task) override;
+  std::shared_ptr<storage::CommittedLogReader> CreateHistoryReader(
+      std::span<const PartitionId> partitions, WallTime start_time) override;
+  bool ExtendReader(storage::CommittedLogReader& reader,
+                    std::span<const PartitionId> partitions) override;
   std::shared_ptr<storage::CommittedLogReader> CreateReader(std::span<const PartitionId> partitions,
                                                             WallTime start_time) override;
   bool IsCatchUpTooSlow() const override { return context_.catch_up_monitor.IsTooSlow(); }

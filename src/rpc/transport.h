@@ -47,6 +47,7 @@ enum class Service : uint8_t {
   kTableLock,
   kRecovery,
   kWithdrawal,
+  kChangeLog,
   kCount
 };
 

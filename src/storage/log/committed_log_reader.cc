@@ -9,22 +9,37 @@ namespace twinleaf::storage {
 
 CommittedLogReader::CommittedLogReader(LogWriter* log, const std::map<PartitionId, Lsn>& end_lsns,
                                        WallTime start_time)
-    : log_(log),
-      last_frame_(log->durable_frame()),
-      end_{log->segments().back().number, log->segments().back().end_offset},
-      offset_{std::ranges::find_if(log->segments(), [start_time](const SegmentInfo& segment) {
-                return segment.end_time >= start_time;
-              })->number} {
-  for (const auto& [partition, lsn] : end_lsns) cursors_[partition].end_lsn = lsn;
+    : log_(log) {
+  SkipSegmentsBefore(start_time);
+  Extend(end_lsns);
+}
+
+void CommittedLogReader::SkipSegmentsBefore(WallTime start_time) {
+  const auto first = std::ranges::find_if(
+      log_->segments(),
+      [start_time](const SegmentInfo& segment) { return segment.end_time >= start_time; });
+  offset_ = std::max(offset_, LogOffset{first->number, 0});
+}
+
+void CommittedLogReader::Extend(const std::map<PartitionId, Lsn>& end_lsns) {
+  last_frame_ = log_->durable_frame();
+  end_ = {log_->segments().back().number, log_->segments().back().end_offset};
+  for (const auto& [partition, lsn] : end_lsns) {
+    cursors_[partition].end_lsn = lsn;
+    cursors_[partition].copy_start = log_->GetFirstValidAddress(partition);
+  }
 }
 
 bool CommittedLogReader::ReadNextRecords(Visitor visit) {
   offset_ = std::max(offset_, LogOffset{log_->segments().front().number, 0});
-  if (offset_ >= end_ || next_frame_ > last_frame_) return false;
+  if (offset_ >= end_ || next_frame_ > last_frame_) {
+    if (next_frame_ > last_frame_) VisitCommittedTails(visit);
+    return false;
+  }
   const auto chunk = io::AwaitCallback<StatusOr<LogChunk>>(
-      [this](auto callback) { log_->ReadChunk(offset_, callback); });
+      [this](auto callback) { log_->ReadChunk(offset_, callback, end_); });
   if (chunk.ok()) AddChunk(*chunk, visit);
-  offset_ = chunk.ok() ? chunk->end : LogOffset{offset_.segment + 1, 0};
+  offset_ = chunk.ok() ? chunk->end : std::min(LogOffset{offset_.segment + 1, 0}, end_);
   return true;
 }
 
@@ -46,24 +61,34 @@ void CommittedLogReader::AddChunk(const LogChunk& chunk, Visitor visit) {
       const LogRecord record = ReadLogRecord(reader);
       if (!reader.ok()) break;
       const auto cursor = cursors_.find(record.partition);
-      if (cursor == cursors_.end()) continue;
-      if (address < log_->GetFirstValidAddress(record.partition)) {
-        cursor->second.tail.clear();
-      } else {
-        AddRecord(record, cursor->second, visit);
-      }
+      if (cursor != cursors_.end()) AddRecord(record, address, cursor->second, visit);
     }
-    if (frame < last_frame_) continue;
-    for (auto& [partition, cursor] : cursors_) VisitTail(partition, cursor.end_lsn, cursor, visit);
+    if (frame == last_frame_) VisitCommittedTails(visit);
   }
 }
 
-void CommittedLogReader::AddRecord(const LogRecord& record, Cursor& cursor, Visitor visit) {
+void CommittedLogReader::VisitCommittedTails(Visitor visit) {
+  for (auto& [partition, cursor] : cursors_) {
+    if (log_->CountLaterDiscards(partition, cursor.last_address) !=
+        log_->CountLaterDiscards(partition, cursor.copy_start)) {
+      continue;
+    }
+    VisitTail(partition, cursor.end_lsn, cursor, visit);
+  }
+}
+
+void CommittedLogReader::AddRecord(const LogRecord& record, RecordAddress address, Cursor& cursor,
+                                   Visitor visit) const {
   const Lsn lsn = record.position.lsn;
   std::deque<TailRecord>& tail = cursor.tail;
+  const auto discard_count = log_->CountLaterDiscards(record.partition, address);
+  const RecordAddress last_address = std::exchange(cursor.last_address, address);
+  if (discard_count != log_->CountLaterDiscards(record.partition, last_address)) tail.clear();
+  if (!discard_count || (*discard_count != 0 && !includes_discarded_copies_)) return tail.clear();
   while (!tail.empty() && tail.back().position.lsn >= lsn) tail.pop_back();
   if (!tail.empty() && tail.back().position.lsn + 1 != lsn) tail.clear();
-  VisitTail(record.partition, std::min(record.committed_lsn, cursor.end_lsn), cursor, visit);
+  const Lsn end_lsn = reads_beyond_end_lsns_ ? record.committed_lsn : cursor.end_lsn;
+  VisitTail(record.partition, std::min(record.committed_lsn, end_lsn), cursor, visit);
   if (lsn > cursor.visited_lsn) tail.push_back({record.position, std::string(record.batch)});
 }
 

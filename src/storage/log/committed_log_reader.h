@@ -34,6 +34,16 @@ class CommittedLogReader {
   CommittedLogReader(LogWriter* log, const std::map<PartitionId, Lsn>& end_lsns,
                      WallTime start_time);
 
+  // Call these three before the first read. The first also reads the records of copies that this
+  // boot has discarded. The second returns every record that a later one shows to be committed.
+  void IncludeDiscardedCopies() { includes_discarded_copies_ = true; }
+  void ReadBeyondEndLsns() { reads_beyond_end_lsns_ = true; }
+  void SkipSegmentsBefore(WallTime start_time);
+
+  // Continues to the present end of the log, with the committed `end_lsns`. A new partition starts
+  // at the current position, and an omitted one keeps its end. No read may be in progress.
+  void Extend(const std::map<PartitionId, Lsn>& end_lsns);
+
   // Passes the records of the next few MiB to `visit`. Returns false if there were no more.
   bool ReadNextRecords(Visitor visit);
 
@@ -48,18 +58,24 @@ class CommittedLogReader {
   };
   struct Cursor {
     Lsn end_lsn = 0;
+    RecordAddress copy_start;  // Of the copy that has committed `end_lsn`.
     Lsn visited_lsn = 0;
+    RecordAddress last_address;  // Of the last record of `tail`.
     // Consecutive records that a later one can still replace.
     std::deque<TailRecord> tail;
   };
 
   void AddChunk(const LogChunk& chunk, Visitor visit);
-  static void AddRecord(const LogRecord& record, Cursor& cursor, Visitor visit);
+  void AddRecord(const LogRecord& record, RecordAddress address, Cursor& cursor,
+                 Visitor visit) const;
+  void VisitCommittedTails(Visitor visit);
   static void VisitTail(PartitionId partition, Lsn committed_lsn, Cursor& cursor, Visitor visit);
 
   LogWriter* log_;
-  const FrameNumber last_frame_;
-  const LogOffset end_;
+  bool includes_discarded_copies_ = false;
+  bool reads_beyond_end_lsns_ = false;
+  FrameNumber last_frame_ = 0;
+  LogOffset end_;
   LogOffset offset_;
   FrameNumber next_frame_ = 0;
   std::map<PartitionId, Cursor> cursors_;

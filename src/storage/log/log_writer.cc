@@ -146,6 +146,7 @@ void LogWriter::PrepareNextSegment() {
 }
 
 void LogWriter::DiscardPartition(PartitionId partition, Epoch epoch, Task callback) {
+  discarded_copy_starts_[partition].push_back(GetFirstValidAddress(partition));
   manifest_.tombstones[partition] = {{open_frame_, buffer_.size() - kFrameHeaderSize},
                                      std::max(epoch, GetDiscardEpoch(partition))};
   SaveManifest(std::move(callback));
@@ -159,6 +160,14 @@ Epoch LogWriter::GetDiscardEpoch(PartitionId partition) const {
 RecordAddress LogWriter::GetFirstValidAddress(PartitionId partition) const {
   const auto tombstone = manifest_.tombstones.find(partition);
   return tombstone == manifest_.tombstones.end() ? RecordAddress{} : tombstone->second.start;
+}
+
+std::optional<size_t> LogWriter::CountLaterDiscards(PartitionId partition,
+                                                    RecordAddress address) const {
+  if (address >= GetFirstValidAddress(partition)) return 0;
+  const auto entry = discarded_copy_starts_.find(partition);
+  if (entry == discarded_copy_starts_.end() || address < entry->second.front()) return std::nullopt;
+  return entry->second.end() - std::ranges::upper_bound(entry->second, address) + 1;
 }
 
 void LogWriter::Truncate(FrameNumber frame, uint64_t catch_up_size, Task callback) {
@@ -231,7 +240,7 @@ LogOffset LogWriter::GetSegmentStart(FrameNumber frame) const {
   return {FindSegment(std::max(frame, GetFirstCatchUpFrame()))->number, 0};
 }
 
-void LogWriter::ReadChunk(LogOffset start, ChunkCallback callback) {
+void LogWriter::ReadChunk(LogOffset start, ChunkCallback callback, std::optional<LogOffset> end) {
   auto segment = std::ranges::find(segments_, start.segment, &SegmentInfo::number);
   while (segment != segments_.end() && start.offset >= segment->end_offset) {
     if (++segment != segments_.end()) start = {segment->number, 0};
@@ -244,8 +253,10 @@ void LogWriter::ReadChunk(LogOffset start, ChunkCallback callback) {
     return;
   }
   auto chunk = std::make_shared<StatusOr<LogChunk>>();
+  const uint64_t end_offset =
+      end && end->segment == start.segment ? end->offset : segment->end_offset;
   blocking_tasks_.Run(
-      [this, chunk, start, salt = manifest_.salt, end_offset = segment->end_offset] {
+      [this, chunk, start, salt = manifest_.salt, end_offset] {
         *chunk = directory_.ReadChunk(salt, start, end_offset);
         return OkStatus();
       },

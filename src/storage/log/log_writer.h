@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -87,10 +88,14 @@ class LogWriter {
   const std::deque<SegmentInfo>& segments() const { return segments_; }
   // Returns the address before which DiscardPartition() has made the records of `partition` void.
   RecordAddress GetFirstValidAddress(PartitionId partition) const;
+  // Returns the number of calls of DiscardPartition() since the record at `address`, or nothing if
+  // that includes one of an earlier boot. Records with the same number belong to the same copy.
+  std::optional<size_t> CountLaterDiscards(PartitionId partition, RecordAddress address) const;
 
   // Reads durable frames from `start`, which is a segment's start or a chunk's end. Fails if they
-  // are released or damaged, or there are none. `callback` runs in a later task.
-  void ReadChunk(LogOffset start, ChunkCallback callback);
+  // are released or damaged, or there are none. `callback` runs in a later task. The chunk does not
+  // extend beyond `end`, which is the end of a frame.
+  void ReadChunk(LogOffset start, ChunkCallback callback, std::optional<LogOffset> end = {});
 
   // Returns whether records that the boot `boot_id` had stored may have been lost to damage.
   bool HasLostRecordsOf(BootId boot_id) const;
@@ -125,6 +130,8 @@ class LogWriter {
   Task durability_handler_;
 
   LogManifest manifest_;
+  // GetFirstValidAddress() before each DiscardPartition() of this boot.
+  std::map<PartitionId, std::vector<RecordAddress>> discarded_copy_starts_;
   std::vector<Task> manifest_callbacks_;  // They wait for the next write of the manifest.
   bool is_writing_manifest_ = false;
 

@@ -51,11 +51,10 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
       true, [](const Request& request) { return !request.has_reply && IsUsable(request.link); },
       [](const Request&) { return false; });
   TL_RETURN_IF_ERROR(waiter->interruption);
-  Timestamp timestamp = 0;
   links_by_partition_.reserve(available_count);
   for (const Request& request : batch.requests()) {
     if (!request.status.ok()) continue;
-    timestamp = std::max(timestamp, request.timestamp);
+    timestamp_ = std::max(timestamp_, request.timestamp);
     for (const PartitionId id : request.partitions) links_by_partition_[id] = request.link;
   }
   const bool is_partial = links_by_partition_.size() < router_->partition_count();
@@ -65,7 +64,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
     }
     has_unannounced_gap_ = !std::ranges::includes(announced_missing, missing_partitions_);
   }
-  const SealSnapshot seal{id_, timestamp, is_partial, missing_partitions_};
+  const SealSnapshot seal{id_, timestamp_, is_partial, missing_partitions_};
   for (const Request& request : batch.requests()) {
     if (!request.has_reply || !request.status.ok()) continue;
     is_read_next ? router_->DeferMessage(*request.link, seal) : request.link->channel.Send(seal);

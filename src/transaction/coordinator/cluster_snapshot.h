@@ -50,11 +50,13 @@ class ClusterSnapshot {
   // the missing clocks, and a read of a row that was prepared at the pin is likely to fail.
   bool has_unannounced_gap() const { return has_unannounced_gap_; }
   uint64_t id() const { return id_; }
+  Timestamp timestamp() const { return timestamp_; }
   uint64_t catalog_version() const { return catalog_version_; }
 
  private:
   Router* router_;
   const uint64_t id_;
+  Timestamp timestamp_ = 0;
   uint64_t catalog_version_ = 0;
   List<PartitionId> missing_partitions_;
   bool has_unannounced_gap_ = false;

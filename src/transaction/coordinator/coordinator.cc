@@ -4,6 +4,7 @@
 #include <chrono>
 #include <map>
 
+#include "topology/change_log_state.h"
 #include "transaction/coordinator/map_counter.h"
 #include "transaction/coordinator/request_batch.h"
 #include "transaction/coordinator/router.h"
@@ -20,9 +21,14 @@ class RoutingCoordinator final : public Coordinator {
  public:
   RoutingCoordinator(const io::Environment& environment, rpc::Transport* transport,
                      topology::ControlClient* control)
-      : control_(control), router_(environment, transport, control) {}
+      : control_(control), router_(environment, transport, control) {
+    ObserveSchemaChanges();
+    control->AddMapListener([this] { ObserveSchemaChanges(); });
+  }
 
   uint32_t GetPartitionCount() const override { return router_.partition_count(); }
+
+  uint64_t ReadClock() override { return router_.clock().CreateTimestamp(); }
 
   std::unique_ptr<access::DataSession> CreateSession() override {
     return std::make_unique<Session>(&router_, &move_record_placer_);
@@ -83,6 +89,13 @@ class RoutingCoordinator final : public Coordinator {
   }
 
  private:
+  // Orders the transactions that use a definition after its change in the log.
+  void ObserveSchemaChanges() {
+    const topology::CatalogState& catalog = control_->GetMap()->state().catalog();
+    router_.clock().ObserveTimestamp(
+        std::min(ReadChangeLogState(catalog).min_timestamp(), kMaxTimestamp));
+  }
+
   Status RaiseBarrierInAllPartitions(SchemaVersionBarrier& message) {
     List<PartitionId> partitions;
     for (PartitionId id = 0; id < router_.partition_count(); ++id) partitions.push_back(id);

@@ -25,6 +25,7 @@ class ReadCoordinator {
   // See access::DataSession.
   Status AcquireTransactionSnapshot();
   bool IsSnapshotPinned() const { return snapshot_ != nullptr; }
+  Timestamp GetSnapshotTimestamp() const { return snapshot_ ? snapshot_->timestamp() : 0; }
   const access::WriteConflicts* GetWriteConflicts() const {
     return conflicts_.keys.empty() ? nullptr : &conflicts_;
   }

@@ -50,6 +50,7 @@ class Session final : public access::DataSession {
       const std::shared_ptr<const access::Program>& program, std::string_view shared_arguments,
       std::span<const access::Target> targets) override;
   bool IsSnapshotPinned() const override { return reads_.IsSnapshotPinned(); }
+  uint64_t GetSnapshotTimestamp() const override { return reads_.GetSnapshotTimestamp(); }
   const access::WriteConflicts* GetWriteConflicts() const override {
     return reads_.GetWriteConflicts();
   }

@@ -51,14 +51,22 @@ StatusOr<std::optional<Record>> ChangeDecoder::AddRecord(std::string_view payloa
 Status ChangeDecoder::AddAppliedPart(const Record& record) {
   using storage::Mutation;
   AppliedParts& parts = incomplete_transactions_[record.transaction];
-  if (record.part_index == 0) parts = {};
+  if (record.part_index == 0) {
+    parts = {.before_images = std::move(parts.before_images),
+             .last_image_key = std::move(parts.last_image_key)};
+  }
   if (record.part_index != parts.part_count) {
     return MakeError(errors::kCorruption,
                      "the commit at timestamp {} has part_index {}, expected {}", record.timestamp,
                      record.part_index, parts.part_count);
   }
   ++parts.part_count;
-  parts.before_images.append(record.before_images);
+  storage::VisitMutations(record.before_images, [&](const Mutation& image) {
+    // A new primary that repeats a part finds the new values in the row store.
+    if (image.key <= parts.last_image_key) return;
+    parts.last_image_key = image.key;
+    storage::AppendMutation(image, &parts.before_images);
+  });
   storage::VisitMutations(record.rows, [&](const Mutation& mutation) {
     if (!storage::IsMetadataKey(mutation.key)) {
       storage::AppendMutation(mutation, &parts.rows);

@@ -37,6 +37,7 @@ class ChangeDecoder {
     uint64_t part_count = 0;
     std::string rows;
     std::string before_images;
+    std::string last_image_key;
     std::string partial_value;  // Of a row that spans several parts.
   };
 

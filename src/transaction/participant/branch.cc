@@ -225,7 +225,8 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
 
 Status BranchTable::ChargeMemory(Branch& branch, size_t size) {
   TL_CHECK(!branch.has_ended());
-  if (branch.size + size > options_->max_branch_size + branch.extra_size_limit) {
+  if (branch.size + size >
+      options_->max_branch_size + branch.extra_size_limit + branch.before_image_size) {
     return MakeError(errors::kTransactionTooLarge,
                      "the transaction needs more than {} bytes in partition {}",
                      options_->max_branch_size, branch.partition->id());

@@ -96,6 +96,7 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   size_t memory_size = 0;        // What counts against the node's memory budget.
   size_t value_size = 0;         // The part of both that the values of its writes take.
   size_t short_memory_size = 0;  // `memory_size` when it last counted as short.
+  size_t before_image_size = 0;  // The part of `size` that only its commit record will have.
   // What its move records add to the limits of EngineOptions.
   size_t extra_size_limit = 0;
   size_t extra_key_limit = 0;

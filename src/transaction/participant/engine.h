@@ -6,6 +6,7 @@
 #include "io/fiber.h"
 #include "replication/replicated_log.h"
 #include "transaction/participant/call_assembler.h"
+#include "transaction/participant/change_log_service.h"
 #include "transaction/participant/commit/branch_finalizer.h"
 #include "transaction/participant/commit/commit_executor.h"
 #include "transaction/participant/commit/in_doubt_monitor.h"
@@ -120,6 +121,7 @@ class Engine final : public replication::PrimaryObserver {
   InDoubtMonitor in_doubt_monitor_{&shard_, &resolver_, &finalizer_};
   OutcomeSweeper sweeper_{&shard_, &resolver_};
   LogCloser log_closer_{&shard_};
+  ChangeLogService change_log_service_{&shard_, &log_closer_};
   ReadExecutor reads_{&shard_};
   WriteExecutor writes_{&shard_, &commits_, &finalizer_, &outcomes_};
   CallAssembler assembler_;

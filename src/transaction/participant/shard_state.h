@@ -18,6 +18,7 @@
 #include "transaction/participant/admission/write_backlog.h"
 #include "transaction/participant/admission/write_throttle.h"
 #include "transaction/participant/branch.h"
+#include "transaction/participant/commit/before_images.h"
 #include "transaction/participant/options.h"
 #include "transaction/participant/partition/partition.h"
 #include "transaction/participant/program_cache.h"
@@ -179,6 +180,7 @@ struct ShardState : EngineDependencies {
   absl::btree_map<PartitionId, std::shared_ptr<Partition>> partitions;
   io::LongWorkScheduler long_work{environment};
   BranchTable branches{&options, &long_work};
+  ChangeLogPolicy change_log;
   // The disk has no room to spare for key change records, unless a copy is stale.
   bool is_low_on_space = false;
   MonotonicTime next_space_check_time;

@@ -521,6 +521,13 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
                      shard_.options.max_branch_key_count, partition_.id());
   }
   TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(*branch_, size + kEntryOverhead));
+  if (shard_.change_log.NeedsBeforeImage(key) && !branch_->HasWritten(key)) [[unlikely]] {
+    // The size decides whether the commit is logged in parts. It lowers no limit.
+    std::string before_image;
+    TL_RETURN_IF_ERROR(Get(key, &before_image).status());
+    branch_->size += before_image.size();
+    branch_->before_image_size += before_image.size();
+  }
   step_count_ += size / kBytesPerStep;
   if (size > kMaxBatchSize && size > GetMemoryBudget() / kLargeValueDivisor) [[unlikely]] {
     for (const access::TableVersion& table : branch_->tables)

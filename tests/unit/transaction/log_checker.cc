@@ -4,9 +4,11 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "transaction/log/change_decoder.h"
+#include "transaction/log/change_merger.h"
 #include "transaction/participant/escrow/increments.h"
 
 namespace twinleaf::transaction {
@@ -44,13 +46,17 @@ StatusOr<Changes> DecodeChanges(std::span<const std::string> records, Timestamp 
   return changes;
 }
 
+void ApplyRows(std::string_view batch, RowMap& rows) {
+  storage::VisitMutations(batch, [&](const Mutation& mutation) {
+    rows.erase(std::string(mutation.key));
+    if (mutation.kind == Mutation::Kind::kPut) rows.emplace(mutation.key, mutation.value);
+  });
+}
+
 RowMap ApplyChanges(const Changes& changes) {
   RowMap rows;
   for (const auto& [key, change] : changes) {
-    storage::VisitMutations(change.rows, [&](const Mutation& mutation) {
-      rows.erase(std::string(mutation.key));
-      if (mutation.kind == Mutation::Kind::kPut) rows.emplace(mutation.key, mutation.value);
-    });
+    ApplyRows(change.rows, rows);
     storage::VisitMutations(change.increments, [&](const Mutation& mutation) {
       ApplyOperand(mutation.value, test_support::GetKeyValueFieldCodec(),
                    &rows.at(std::string(mutation.key)));
@@ -79,6 +85,42 @@ Status CheckResumption(std::span<const std::string> records, const Changes& chan
   return MakeError(errors::kInternal, "a reader from record {} gets other changes", start_index);
 }
 
+// Applies the changes above `start_timestamp` to `rows`, which have the earlier ones.
+Status ApplyMergedChanges(std::span<const std::string> records, Timestamp start_timestamp,
+                          RowMap& rows) {
+  ChangeMerger merger(std::vector<PartitionId>{0}, start_timestamp,
+                      test_support::GetKeyValueFieldCodec());
+  Status status;
+  for (const std::string& payload : records) {
+    TL_RETURN_IF_ERROR(merger.AddRecord(0, payload));
+    while (const std::optional<MergedChange> change = merger.TakeChange()) {
+      storage::VisitMutations(change->partitions[0].before_images, [&](const Mutation& image) {
+        const auto row = rows.find(std::string(image.key));
+        if (row == rows.end() ? image.kind != Mutation::Kind::kDelete
+                              : image.kind != Mutation::Kind::kPut || row->second != image.value) {
+          status = MakeError(errors::kInternal, "the change at {} has a wrong before-image of {}",
+                             change->timestamp, image.key);
+        }
+      });
+      ApplyRows(change->partitions[0].rows, rows);
+    }
+  }
+  return status;
+}
+
+Status CheckMergedChanges(std::span<const std::string> records, const Changes& changes) {
+  const Timestamp middle =
+      changes.empty() ? 0 : std::next(changes.begin(), std::ssize(changes) / 2)->first.first;
+  for (const Timestamp start_timestamp : {Timestamp{0}, middle}) {
+    RowMap rows = ApplyChanges({changes.begin(), changes.lower_bound({start_timestamp + 1, {}})});
+    TL_RETURN_IF_ERROR(ApplyMergedChanges(records, start_timestamp, rows));
+    if (rows == ApplyChanges(changes)) continue;
+    return MakeError(errors::kInternal, "the merged changes above {} give other rows",
+                     start_timestamp);
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 Status CheckLogs(ScriptedCluster& cluster) {
@@ -89,6 +131,7 @@ Status CheckLogs(ScriptedCluster& cluster) {
     if (ApplyChanges(changes[id]) != ReadStoredRows(cluster, id)) {
       return MakeError(errors::kInternal, "the changes of partition {} do not give its rows", id);
     }
+    TL_RETURN_IF_ERROR(CheckMergedChanges(cluster.GetCommittedRecords(id), changes[id]));
     TL_RETURN_IF_ERROR(CheckResumption(cluster.GetCommittedRecords(id), changes[id]));
     for (const auto& [key, change] : changes[id]) committed_partitions[key.second].push_back(id);
   }

@@ -67,7 +67,7 @@ void InjectFault(Cluster& cluster, bool shifts_clocks) {
 }
 
 // Returns the first violation.
-Status RunSeed(uint64_t seed, EngineOptions options = {}) {
+Status RunSeed(uint64_t seed, EngineOptions options = {}, bool logs_before_images = false) {
   options.increment_training_count = seed % 4 == 0 ? 1 : 0;
   if (seed % 3 == 0) options.max_small_branch_size = options.max_time_slice_size = 1;
   if (seed % 6 == 0) {
@@ -76,6 +76,7 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   }
   std::vector<std::unique_ptr<workloads::Workload>> workloads;
   Cluster cluster(seed, options);
+  if (logs_before_images) cluster.EnableBinaryLog();
   simulated_io::Simulator& simulator = cluster.simulator();
   workloads.push_back(std::make_unique<workloads::ListWorkload>(&simulator, 10ms, 8));
   workloads.push_back(std::make_unique<workloads::TransferWorkload>(&simulator, 10ms, 8));
@@ -159,6 +160,10 @@ void CheckSeeds(absl::FunctionRef<Status(uint64_t)> run_seed) {
 
 TEST(RandomFaultTest, HistoriesAreCorrect) {
   CheckSeeds([](uint64_t seed) { return RunSeed(seed); });
+}
+
+TEST(RandomFaultTest, BeforeImagesAreThePrecedingValues) {
+  CheckSeeds([](uint64_t seed) { return RunSeed(seed, {}, /*logs_before_images=*/true); });
 }
 
 TEST(RandomFaultTest, ReadsAgreeOnTheOrderOfCommits) { CheckSeeds(RunOrderSeed); }

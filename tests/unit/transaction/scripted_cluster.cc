@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "rpc/messenger.h"
 #include "tests/support/simulated_storage/memory_row_store.h"
+#include "topology/change_log_state.h"
 #include "transaction/recovery/withdrawal_registry.h"
 
 namespace twinleaf::transaction {
@@ -323,6 +324,16 @@ void ScriptedCluster::StartPrimary(PartitionId partition, int leaf) {
   log = {leaf, log.epoch + 1, std::move(log.records), record_count};
   ApplyCommitted(partition);
   GetNode(GetLeafId(leaf)).engine->HandlePrimaryStarted(partition, log.epoch);
+  PublishMap();
+}
+
+void ScriptedCluster::EnableBinaryLog() {
+  topology::ChangeLogState log_state;
+  log_state.mutable_binary_log()->set_id(1);
+  topology::CatalogChange change;
+  PutChangeLogState(log_state, change);
+  state_.mutable_catalog()->mutable_entries()->insert(change.puts().begin(), change.puts().end());
+  state_.mutable_catalog()->set_version(state_.catalog().version() + 1);
   PublishMap();
 }
 

@@ -53,6 +53,9 @@ class ScriptedCluster {
   // Gives `aggregator_id` alone the map of a failover to `leaf` that has not happened yet.
   void AnnounceFailOver(PartitionId partition, int leaf, NodeId aggregator_id);
 
+  // Makes the leaves log before-images.
+  void EnableBinaryLog();
+
   // Records in the map that `leaf` has begun a graceful stop.
   void DeclareStopping(int leaf);
   // Drains the partition and then hands it to `leaf`.

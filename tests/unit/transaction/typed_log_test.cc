@@ -195,6 +195,20 @@ TEST_F(StagedTypedLogTest, PartsThatTwoPrimariesApplyAreOneChange) {
   EXPECT_EQ(CheckLogs(cluster), OkStatus());
 }
 
+TEST_F(StagedTypedLogTest, RepeatedPartsKeepTheFirstBeforeImages) {
+  cluster.EnableBinaryLog();
+  RunFor(10ms);
+  BeginTwoWrites(std::string(10'000, 'v'));
+  ASSERT_EQ(Describe(client.Run({Put(1, "a", "1")})), "");
+  ASSERT_EQ(Describe(client.Commit()), "ok");
+  RunFor(200ms);
+  ASSERT_FALSE(ListRecords(1, RecordType::kAppliedPart).at(0).before_images.empty());
+  ASSERT_TRUE(ListRecords(1, RecordType::kCommitPrepared).empty());
+  cluster.FailOver(1, 2, PendingRecords::kLost);
+  RunFor(3s);
+  EXPECT_EQ(CheckLogs(cluster), OkStatus());
+}
+
 // The successor and its client have never seen the predecessor's clock, as after a restart of all
 // nodes with earlier wall clocks.
 TEST_F(TypedLogTest, SuccessorWithASlowClockCommitsAboveTheClosedTimestamp) {

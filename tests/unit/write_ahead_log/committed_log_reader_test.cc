@@ -135,5 +135,17 @@ TEST_F(CommittedLogReaderTest, OmitsTheRecordsOfADiscardedCopy) {
   EXPECT_EQ(ReadRuns(4), "gap 2:4-4 end");
 }
 
+TEST_F(CommittedLogReaderTest, ExtendedReaderOmitsOnlyTheUncommittedTailOfADiscardedCopy) {
+  CommittedLogReader reader(log.get(), {}, {});
+  reader.IncludeDiscardedCopies();
+  WriteFrames(1, 5);
+  log->DiscardPartition(0, 2, [] {});
+  WriteFrame({2, 6}, 5);
+  WriteFrame({2, 7}, 6);
+  reader.Extend({{0, 7}});
+  log->DiscardPartition(0, 3, [] {});
+  EXPECT_EQ(ReadRuns(reader), "1:1-4 gap 2:6-7 end");
+}
+
 }  // namespace
 }  // namespace twinleaf::storage

@@ -45,6 +45,14 @@ Lsn AppendRows(const ShardState& shard, RecordType type, const Branch& branch,
   record.part_count = branch.applied_part_count;
   if (!branch.is_staged) record.rows = write_set->batch();
   record.counter_rows = counter_rows;
+  std::string before_images;
+  if (shard.change_log.has_before_images()) [[unlikely]] {
+    storage::VisitMutations(record.rows, [&](const storage::Mutation& row) {
+      if (!shard.change_log.NeedsBeforeImage(row.key)) return;
+      AppendBeforeImage(*shard.store, branch, row.key, shard.field_codec, &before_images);
+    });
+    record.before_images = before_images;
+  }
   const Lsn lsn = branch.partition->AppendRecord(record, urgency);
   branch.partition->versions().AwaitRecord(lsn, type, write_set);
   return lsn;

@@ -9,6 +9,10 @@ namespace twinleaf::transaction {
 namespace {
 
 constexpr int kCloseTickCount = CountTicks(std::chrono::milliseconds(100));
+// An archive can restore only up to a timestamp that idle partitions have closed too.
+constexpr Duration kArchivedClosePeriod = std::chrono::milliseconds(500);
+// The requests of all readers in this time share one close record.
+constexpr Duration kRequestDelay = std::chrono::milliseconds(40);
 
 // Returns, by partition, the lowest prepare timestamp of a branch whose final record is not
 // appended. That includes decided branches: large ones are logged after their decision.
@@ -25,8 +29,23 @@ absl::flat_hash_map<PartitionId, Timestamp> FindOldestPrepares(const BranchTable
 }  // namespace
 
 LogCloser::LogCloser(ShardState* shard) : shard_(shard), idle_timer_(shard->environment.loop) {
-  idle_timer_.StartPeriodic(shard->options.idle_close_period,
-                            [this] { ClosePartitions(/*includes_idle_partitions=*/true); });
+  ScheduleIdleClose();
+}
+
+void LogCloser::ScheduleIdleClose() {
+  const Duration period = shard_->options.idle_close_period;
+  idle_timer_.Start(
+      shard_->change_log.is_archived() ? std::min(period, kArchivedClosePeriod) : period, [this] {
+        ClosePartitions(kMaxTimestamp);
+        ScheduleIdleClose();
+      });
+}
+
+void LogCloser::RequestClose(Timestamp timestamp) {
+  shard_->clock.ObserveTimestamp(timestamp);
+  requested_timestamp_ = std::max(requested_timestamp_, timestamp);
+  if (request_timer_.is_pending()) return;
+  request_timer_.Start(kRequestDelay, [this] { ClosePartitions(requested_timestamp_); });
 }
 
 bool LogCloser::Tick() {
@@ -35,19 +54,19 @@ bool LogCloser::Tick() {
   });
   if (has_unclosed_records && ++tick_count_ == kCloseTickCount) {
     tick_count_ = 0;
-    ClosePartitions(/*includes_idle_partitions=*/false);
+    ClosePartitions(/*min_timestamp=*/0);
   }
   return has_unclosed_records;
 }
 
-void LogCloser::ClosePartitions(bool includes_idle_partitions) {
+void LogCloser::ClosePartitions(Timestamp min_timestamp) {
   // Every branch that is not prepared yet will get a higher timestamp.
   const Timestamp now = shard_->clock.CreateTimestamp();
   const uint64_t wall_time = shard_->clock.GetWallTimestamp();
   const auto oldest_prepares = FindOldestPrepares(shard_->branches);
   for (const auto& [id, partition] : shard_->partitions) {
     const TimestampLimits& limits = partition->limits();
-    if (!includes_idle_partitions && !limits.HasUnclosedRecords()) continue;
+    if (limits.closed_timestamp() >= min_timestamp && !limits.HasUnclosedRecords()) continue;
     const auto oldest = oldest_prepares.find(id);
     const Timestamp timestamp =
         oldest == oldest_prepares.end() ? now : std::min(now, oldest->second - 1);

@@ -16,12 +16,19 @@ class LogCloser {
   // Returns whether further ticks are needed.
   bool Tick();
 
+  // Soon closes the partitions that are below `timestamp`, because a reader waits for them.
+  void RequestClose(Timestamp timestamp);
+
  private:
-  void ClosePartitions(bool includes_idle_partitions);
+  void ScheduleIdleClose();
+  // Leaves out the partitions without a change that have reached `min_timestamp`.
+  void ClosePartitions(Timestamp min_timestamp);
 
   ShardState* shard_;
   int tick_count_ = 0;
   io::Timer idle_timer_;
+  Timestamp requested_timestamp_ = 0;
+  io::Timer request_timer_{shard_->environment.loop};
 };
 
 }  // namespace twinleaf::transaction

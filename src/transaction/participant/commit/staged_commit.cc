@@ -74,25 +74,37 @@ bool StagedCommitter::ApplyWrites(Branch& branch) {
   const size_t part_size = shard_.options.staged_part_size;
   branch.partition->versions().StartApplying(*branch.write_set);
   std::string record;
+  std::string before_images;
   size_t cost = 0;
+  const auto flush_part = [&] {
+    const bool is_applied = record.empty() || ApplyPart(branch, record, before_images);
+    record.clear();
+    before_images.clear();
+    cost = 0;
+    return is_applied;
+  };
   for (const auto& [key, value] : branch.write_set->index()) {
     const Mutation mutation{value ? Mutation::Kind::kPut : Mutation::Kind::kDelete, key,
                             value.value_or("")};
-    if (mutation.value.size() > part_size) {
-      if (!ApplyLargeValue(branch, mutation)) return false;
+    // ChangeDecoder relies on the order of the keys.
+    const bool is_large = mutation.value.size() > part_size;
+    if ((is_large && !flush_part()) || !branch.partition->is_writable()) return false;
+    if (shard_.change_log.NeedsBeforeImage(key)) {
+      AppendBeforeImage(*shard_.store, branch, key, shard_.field_codec, &before_images);
+    }
+    if (is_large) {
+      if (!ApplyLargeValue(branch, mutation, std::exchange(before_images, {}))) return false;
       continue;
     }
     AppendMutation(mutation, &record);
     cost += kMutationCost + mutation.value.size();
-    if (cost < part_size) continue;
-    if (!ApplyPart(branch, record)) return false;
-    record.clear();
-    cost = 0;
+    if (cost + before_images.size() >= part_size && !flush_part()) return false;
   }
-  return record.empty() || ApplyPart(branch, record);
+  return flush_part();
 }
 
-bool StagedCommitter::ApplyLargeValue(Branch& branch, const Mutation& put) {
+bool StagedCommitter::ApplyLargeValue(Branch& branch, const Mutation& put,
+                                      std::string_view before_image) {
   const size_t part_size = shard_.options.staged_part_size;
   const MetadataKey key(MetadataKind::kPartialValue, branch.id);
   for (size_t offset = 0; offset < put.value.size(); offset += part_size) {
@@ -103,15 +115,17 @@ bool StagedCommitter::ApplyLargeValue(Branch& branch, const Mutation& put) {
     if (offset + part_size >= put.value.size()) {
       AppendMutation(Mutation{Mutation::Kind::kMoveToRow, key.view(), put.key}, &record);
     }
-    if (!ApplyPart(branch, record)) return false;
+    if (!ApplyPart(branch, record, std::exchange(before_image, {}))) return false;
   }
   return true;
 }
 
-bool StagedCommitter::ApplyPart(Branch& branch, std::string_view rows) {
+bool StagedCommitter::ApplyPart(Branch& branch, std::string_view rows,
+                                std::string_view before_images) {
   return AppendPart(branch, {.type = RecordType::kAppliedPart,
                              .transaction = branch.id,
                              .timestamp = branch.write_set->timestamp(),
+                             .before_images = before_images,
                              .part_index = branch.applied_part_count++,
                              .rows = rows});
 }

@@ -41,9 +41,9 @@ class StagedCommitter {
   // writable.
   bool AppendPart(Branch& branch, const Record& part);
   // The same for the next RecordType::kAppliedPart.
-  bool ApplyPart(Branch& branch, std::string_view rows);
+  bool ApplyPart(Branch& branch, std::string_view rows, std::string_view before_images);
   // Logs a put whose value is larger than a part.
-  bool ApplyLargeValue(Branch& branch, const storage::Mutation& put);
+  bool ApplyLargeValue(Branch& branch, const storage::Mutation& put, std::string_view before_image);
 
   ShardState& shard_;
   std::deque<io::FiberEvent*> appenders_;  // The first has a part in flight.

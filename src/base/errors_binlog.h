@@ -1,0 +1,14 @@
+#ifndef TWINLEAF_BASE_ERRORS_BINLOG_H_
+#define TWINLEAF_BASE_ERRORS_BINLOG_H_
+
+#include "base/status.h"
+
+namespace twinleaf::errors {
+
+inline constexpr ErrorCode kBinaryLogUnreadable{1236, "HY000"};
+inline constexpr ErrorCode kNoBinaryLog{1381, "HY000"};
+inline constexpr ErrorCode kMalformedGtidSet{1772, "HY000"};
+
+}  // namespace twinleaf::errors
+
+#endif  // TWINLEAF_BASE_ERRORS_BINLOG_H_

@@ -1,0 +1,118 @@
+#include "ddl/schema_change_log.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "base/errors.h"
+#include "catalog/entry_format.h"
+#include "catalog/entry_keys.h"
+#include "ddl/parallel.h"
+#include "io/fiber.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using topology::SchemaChange;
+
+// Together, the attempts outlast a failover.
+constexpr Duration kStoreTimeout = std::chrono::seconds(10);
+
+void DescribeEntries(const topology::CatalogState& base, const topology::CatalogChange& change,
+                     SchemaChange& description) {
+  std::map<std::string, const std::string*> new_values;
+  for (const std::string& key : change.deletes()) new_values[key] = nullptr;
+  for (const auto& [key, value] : change.puts()) new_values[key] = &value;
+  for (const auto& [key, value] : new_values) {
+    SchemaChange::Entry& entry = *description.add_entries();
+    entry.set_key(key);
+    if (value != nullptr) entry.set_new_value(*value);
+    const auto old_entry = base.entries().find(key);
+    if (old_entry != base.entries().end()) entry.set_old_value(old_entry->second);
+  }
+}
+
+// Each of `stream_count` parallel streams reads the partitions of one residue class, and needs a
+// copy in one of them.
+Status StoreSchemaChange(const Resources& resources, uint32_t stream_count, SchemaChange& change) {
+  const uint32_t partition_count = resources.data_client->GetPartitionCount();
+  const io::Clock& clock = *resources.environment.clock;
+  const MonotonicTime deadline = clock.GetMonotonicTime() + kStoreTimeout;
+  for (uint32_t attempt = 0;; ++attempt) {
+    const auto choose_partition = [&](uint32_t residue) {
+      const uint32_t class_size = (partition_count - residue - 1) / stream_count + 1;
+      return residue + attempt % class_size * stream_count;
+    };
+    change.mutable_address()->set_token((*resources.environment.random)());
+    change.mutable_address()->set_partition_id(choose_partition(0));
+    execution::StoredEntry entry{.key = MakeSchemaChangeKey(change.address()),
+                                 .value = catalog::SerializeEntry(change)};
+    execution::RepairTransaction transaction = BeginChangeLogTransaction(*resources.data_client);
+    for (uint32_t residue = 0; residue < stream_count; ++residue) {
+      entry.partition = choose_partition(residue);
+      transaction.PutEntry(entry);
+    }
+    const Status status = transaction.Finish(OkStatus());
+    if (status.ok()) return OkStatus();
+    if (clock.GetMonotonicTime() > deadline) {
+      return MakeError(errors::kRetryable, "The change log has not accepted the schema change: {}",
+                       GetMessage(status));
+    }
+    io::SleepFiber(kRetryDelay);
+  }
+}
+
+}  // namespace
+
+execution::RepairTransaction BeginChangeLogTransaction(access::DataClient& client) {
+  constexpr TableId kUnusedTableId = 0xfe000000;
+  return {client, catalog::Table{.id = kUnusedTableId}};
+}
+
+void ListIndexStorageIds(const catalog::Catalog& catalog, topology::ChangeLogState& state) {
+  state.clear_index_storage_ids();
+  for (const auto& [id, table] : catalog.tables()) {
+    for (const catalog::Index& index : std::span(table->indexes).subspan(1)) {
+      if (!index.shadow || !index.shadow->stores_rows) state.add_index_storage_ids(index.id);
+    }
+  }
+  std::sort(state.mutable_index_storage_ids()->begin(), state.mutable_index_storage_ids()->end());
+}
+
+Status LogSchemaChange(const Resources& resources, const catalog::Catalog& catalog,
+                       topology::CatalogChange& change) {
+  const topology::ClusterMapPointer map = resources.control_client->GetMap();
+  const topology::CatalogState& base = map->state().catalog();
+  topology::ChangeLogState state = ReadChangeLogState(base);
+  if (!LogsSchemaChanges(state)) return OkStatus();
+  if (base.version() != change.expected_version()) {
+    return MakeError(errors::kVersionConflict, "The catalog has version {}, expected {}",
+                     base.version(), change.expected_version());
+  }
+  SchemaChange description;
+  DescribeEntries(base, change, description);
+  if (std::ranges::none_of(description.entries(), catalog::IsDefinitionKey,
+                           &SchemaChange::Entry::key)) {
+    return OkStatus();
+  }
+  *description.mutable_previous() = state.last_schema_change();
+  description.mutable_address()->set_sequence_number(description.previous().sequence_number() + 1);
+  description.set_base_catalog_version(base.version());
+  description.set_start_timestamp(resources.data_client->ReadClock());
+  description.set_first_unused_id(catalog.next_id());
+  TL_RETURN_IF_ERROR(StoreSchemaChange(
+      resources, std::max(state.binary_log().parallel_stream_count(), 1U), description));
+  *state.mutable_last_schema_change() = description.address();
+  state.set_min_timestamp(resources.data_client->ReadClock());
+  if (state.has_binary_log()) {
+    topology::CatalogState next = base;
+    ApplySchemaChange(description, next);
+    TL_ASSIGN_OR_RETURN(const auto next_catalog, catalog::Catalog::Decode(next, &catalog));
+    ListIndexStorageIds(*next_catalog, state);
+  }
+  PutChangeLogState(std::move(state), change);
+  return OkStatus();
+}
+
+}  // namespace twinleaf::ddl

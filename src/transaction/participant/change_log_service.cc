@@ -1,0 +1,160 @@
+#include "transaction/participant/change_log_service.h"
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "storage/log/committed_log_reader.h"
+#include "topology/change_log.pb.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using topology::ChangeLogReply;
+using topology::ChangeLogRequest;
+
+constexpr Duration kCursorTimeout = std::chrono::seconds(15);
+constexpr size_t kMaxConcurrentReadCount = 4;
+constexpr size_t kMaxPageSize = 512 << 10;
+constexpr int kMaxReadCountPerPage = 8;
+
+// Returns whether a ChangeMerger that starts at `start_timestamp` needs `record`.
+bool IsNeeded(const Record& record, Timestamp start_timestamp) {
+  switch (record.type) {
+    case RecordType::kCommit:
+    case RecordType::kCommitPrepared:
+    case RecordType::kAppliedPart:
+    case RecordType::kSchemaBarrier:
+    case RecordType::kDeleteRanges:
+    case RecordType::kIngest:
+    case RecordType::kClose:
+      return record.timestamp > start_timestamp || !record.counter_rows.empty();
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+class ChangeLogService::LogCursor {
+ public:
+  LogCursor(ShardState& shard, const ChangeLogRequest& request)
+      : log_(shard.log), start_timestamp_(request.start_timestamp()) {
+    for (const ChangeLogRequest::Partition& entry : request.partitions()) {
+      ChangeLogReply::Partition& page = partitions_[partition_ids_.emplace_back(entry.id())].page;
+      page.set_id(entry.id());
+      page.set_next_lsn(entry.next_lsn());
+    }
+    const Timestamp now = shard.clock.CreateTimestamp();
+    const Duration age = SubtractTimestamps(now, std::min(now, request.seek_timestamp()));
+    reader_ =
+        log_->CreateHistoryReader(partition_ids_, shard.environment.clock->GetWallTime() - age);
+  }
+
+  void ReadPage(ChangeLogReply& reply) {
+    if (reader_ == nullptr) return;
+    if (is_at_end_) log_->ExtendReader(*reader_, partition_ids_);
+    is_at_end_ = false;
+    page_size_ = 0;
+    for (int i = 0; i < kMaxReadCountPerPage && page_size_ < kMaxPageSize && !is_at_end_; ++i) {
+      is_at_end_ = !reader_->ReadNextRecords([this](const auto& record) { AddRecord(record); });
+    }
+    reply.set_has_more_records(!is_at_end_);
+    for (auto& [id, partition] : partitions_) {
+      if (!std::exchange(partition.has_changed, false)) continue;
+      std::string records = std::exchange(*partition.page.mutable_records(), {});
+      (*reply.add_partitions() = partition.page).set_records(std::move(records));
+    }
+  }
+
+  bool is_reading = false;
+  bool was_used = true;  // Since the last RemoveIdleCursors().
+
+ private:
+  struct PartitionState {
+    ChangeLogReply::Partition page;
+    bool has_changed = false;
+  };
+
+  void AddRecord(const storage::CommittedRecord& stored) {
+    PartitionState& partition = partitions_.at(stored.partition);
+    ChangeLogReply::Partition& page = partition.page;
+    const Lsn lsn = stored.position.lsn;
+    if (page.has_gap() || lsn < page.next_lsn()) return;
+    const StatusOr<Record> record = DecodeRecord(stored.batch);
+    const bool is_typed = record.ok() && record->type != RecordType::kUntyped;
+    if (page.next_lsn() != 0) {
+      page.set_has_gap(!is_typed || lsn != page.next_lsn());
+    } else if (!is_typed || (lsn != 1 && record->ceiling == 0)) {
+      return;
+    } else {
+      // The ceiling bounds the timestamps of all records that were skipped or are missing.
+      page.set_has_gap(lsn != 1 && record->ceiling > start_timestamp_);
+    }
+    partition.has_changed = true;
+    if (page.has_gap()) return;
+    page.set_next_lsn(lsn + 1);
+    if (!IsNeeded(*record, start_timestamp_)) return;
+    const size_t size = stored.batch.size() - record->internal_mutations.size();
+    ByteWriter(page.mutable_records()).WriteString(stored.batch.substr(0, size));
+    page_size_ += size;
+  }
+
+  replication::ReplicatedLog* log_;
+  const Timestamp start_timestamp_;
+  std::vector<PartitionId> partition_ids_;
+  std::map<PartitionId, PartitionState> partitions_;
+  std::shared_ptr<storage::CommittedLogReader> reader_;
+  size_t page_size_ = 0;
+  bool is_at_end_ = false;
+};
+
+ChangeLogService::ChangeLogService(ShardState* shard, LogCloser* closer)
+    : shard_(shard), closer_(closer), fibers_(shard->environment.loop, kMaxConcurrentReadCount) {
+  shard->transport->SetHandler(rpc::Service::kChangeLog,
+                               [this](const rpc::Message& message) { HandleRequest(message); });
+  const auto update_policy = [shard] {
+    shard->change_log.HandleCatalogChanged(shard->control->GetMap()->state().catalog());
+  };
+  update_policy();
+  shard->control->AddMapListener(update_policy);
+}
+
+void ChangeLogService::HandleRequest(const rpc::Message& message) {
+  ChangeLogRequest request;
+  if (!rpc::ParseProtobuf(message, request) || request.close_timestamp() > kMaxTimestamp) return;
+  if (request.close_timestamp() != 0) closer_->RequestClose(request.close_timestamp());
+  if (!request.partitions().empty()) {
+    cursors_[request.cursor_id()] = std::make_shared<LogCursor>(*shard_, request);
+    if (!expiry_timer_.is_pending()) RemoveIdleCursors();
+  }
+  ChangeLogReply reply;
+  reply.set_request_id(request.request_id());
+  reply.set_clock(shard_->clock.CreateTimestamp());
+  for (const auto& [id, partition] : shard_->partitions) {
+    reply.set_clock(std::max(reply.clock(), partition->limits().inherited_ceiling()));
+    if (request.cursor_id() == 0 && shard_->log->HasLease(id)) reply.add_served_partition_ids(id);
+  }
+  reply.set_catalog_version(shard_->change_log.catalog_version());
+  const auto entry = cursors_.find(request.cursor_id());
+  if (entry == cursors_.end() || entry->second->is_reading) {
+    reply.set_is_cursor_unknown(true);
+    return shard_->transport->SendProtobuf(message.sender, rpc::Service::kChangeLog, reply);
+  }
+  entry->second->is_reading = entry->second->was_used = true;
+  fibers_.StartOrQueue([this, cursor = entry->second, sender = message.sender, reply]() mutable {
+    cursor->ReadPage(reply);
+    cursor->is_reading = false;
+    shard_->transport->SendProtobuf(sender, rpc::Service::kChangeLog, reply);
+  });
+}
+
+void ChangeLogService::RemoveIdleCursors() {
+  std::erase_if(cursors_,
+                [](const auto& entry) { return !std::exchange(entry.second->was_used, false); });
+  if (!cursors_.empty()) expiry_timer_.Start(kCursorTimeout, [this] { RemoveIdleCursors(); });
+}
+
+}  // namespace twinleaf::transaction
