@@ -96,7 +96,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
-- [Rare expressions with operands of unrelated types differ from MySQL (open)](bugs/open/mixed-operand-types.md)
 - [A partitioned aggregator ignores table locks and account changes (open)](bugs/open/partitioned-aggregator-ignores-locks.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
@@ -356,6 +355,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [LIKE ignored NO_BACKSLASH_ESCAPES and wildcards as escapes](bugs/fixed/sql/like-escapes.md)
 - [LOCATE missed a match in a long text](bugs/fixed/sql/locate-long-text.md)
 - [Operands of unrelated types gave other answers than in MySQL](bugs/fixed/sql/mixed-expressions.md)
+- [Rare expressions with operands of unrelated types differed from MySQL](bugs/fixed/sql/mixed-operand-types.md)
 - [Nested IN subqueries exhausted an aggregator](bugs/fixed/sql/nested-in-subquery.md)
 - [A condition went on after a NULL conjunct](bugs/fixed/sql/null-conjunct.md)
 - [A NULL variable made COALESCE compare as text](bugs/fixed/sql/null-variable-type.md)

@@ -8,6 +8,7 @@
 #include "expression/coercion/coercion.h"
 #include "expression/coercion/rule.h"
 #include "expression/migrations/stored_definitions.h"
+#include "expression/operands/comparand.h"
 #include "expression/operands/operand_traits.h"
 #include "types/latin1.h"
 #include "types/temporal.h"
@@ -103,11 +104,30 @@ StatusOr<ExpressionPtr> CheckDateConstant(Operand text) {
   return MakeDateLiteralError(constant.GetString());
 }
 
-Status CheckComparedCollations(const Call& call) {
-  ExpressionList compared;
+bool IsComparedPosition(const Call& call, size_t index) {
+  return index == 0 || kItems(call, index);
+}
+
+ExpressionList ListOperands(const Call& call, Position position) {
+  ExpressionList operands;
   for (size_t i = 0; i < call.arguments.size(); ++i) {
-    if (i == 0 || kItems(call, i)) compared.push_back(call.arguments[i]);
+    if (position(call, i)) operands.push_back(call.arguments[i]);
   }
+  return operands;
+}
+
+// Casts each operand at `position` that passes `test` to text. The cast outranks a literal, so it
+// must have the collation that the compared texts have without it.
+Action CastToComparedText(Position position, const OperandTest& test) {
+  return [=](Call& call) {
+    const Collation collation = DeriveComparisonCollation(ListOperands(call, IsComparedPosition));
+    return Cast(position, test,
+                [collation](Operand operand) { return CastToCollation(operand, collation); })(call);
+  };
+}
+
+Status CheckComparedCollations(const Call& call) {
+  const ExpressionList compared = ListOperands(call, IsComparedPosition);
   if (std::ranges::any_of(compared, kIsNumber || kIsJson)) return OkStatus();
   return DeriveCollation(compared, GetFunctionName(call.function)).conflict;
 }
@@ -286,9 +306,42 @@ StatusOr<ExpressionPtr> CompareAsNotNull(const Call& call) {
   return MakeCall(kIsTrue, {std::move(is_equal)});
 }
 
+bool IsResultPosition(const Call& call, size_t index) {
+  return IsResultArgument(call.function, index, call.arguments.size());
+}
+
+// Makes `choice` return its text parameters as the client sent them.
+StatusOr<ExpressionPtr> KeepTextResults(Operand choice) {
+  Call call{choice->function_id(), choice->arguments()};
+  TL_RETURN_IF_ERROR(Cast(IsResultPosition, WasSentAs(kIsText), RemoveParameterCast)(call));
+  return MakeCall(call.function, std::move(call.arguments));
+}
+
+// Returns whether the result that gives the parameters their type is a date or time.
+bool DerivesTemporalResults(const Call& call) {
+  const ExpressionList results = ListOperands(call, IsResultPosition);
+  const auto typed = std::ranges::find_if_not(results, HasPreparedParameter);
+  return typed != results.end() && IsTemporal(*typed);
+}
+
+// As text, a parameter of such a type shows fractional seconds only if it has some.
+StatusOr<ExpressionPtr> RemoveZeroFraction(Operand parameter, const Call& call) {
+  const DataType type =
+      DataType::Varchar(0, DeriveComparisonCollation(ListOperands(call, IsResultPosition)));
+  return MakeCall(kReplace, {parameter, MakeConstant(Value::String(".000000"), type),
+                             MakeConstant(Value::String(""), type)});
+}
+
 // Some functions read a parameter without the cast to its derived type.
 std::vector<Rule> MakeMistypedParameterRules() {
+  constexpr auto kIsNumericChoice = kIsChoice && kIsNumber && kHasParameter;
   return {
+      {kAllFunctions, Any(kIsNumericChoice),
+       Cast(IsCompleteDatePosition, kIsNumericChoice, KeepTextResults)},
+      {{kUnixTimestamp}, kAlways, Cast(kFirst, kIsNumericChoice, KeepTextResults)},
+      {kBranchingFunctions | kCoalescingFunctions,
+       Any(IsResultPosition, kIsText) && Predicate(DerivesTemporalResults),
+       Cast(IsResultPosition, kIsTemporal && kIsParameter, RemoveZeroFraction)},
       {{kAdd, kSubtract, kMultiply, kModulo, kIntegerDivide},
        Any(kIsYear),
        Cast(kEach, kIsMistyped,
@@ -447,6 +500,13 @@ ExpressionPtr CastToTimeColumn(Operand constant, const Call& call) {
   return HasDate(constant) && !kKeepsDate(constant) ? CastToTime(constant) : constant;
 }
 
+// Beside a date parameter, a YEAR counts as the date YYYY-00-00. Returns a number that has the
+// same order among years as `parameter`.
+StatusOr<ExpressionPtr> CastToYearOrder(Operand parameter) {
+  TL_ASSIGN_OR_RETURN(ExpressionPtr year, MakeCall(kYear, {RemoveParameterCast(parameter)}));
+  return MakeCall(kAdd, {std::move(year), MakeConstant(Value::Double(0.5))});
+}
+
 // Converts the operands of `first relation last` for the type and origin of `first`.
 Action MakeRelationAction(const ColumnSteps& column) {
   // NULLIF returns its first argument, so that must keep its value.
@@ -461,7 +521,8 @@ Action MakeRelationAction(const ColumnSteps& column) {
        Cast(kFirst, kIsDateOrTimeText && !kIsConstant,
             CastTo(DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits)))},
       {kIsRelation && Second(kHasDate),
-       Cast(kFirst, kIsParameter && (kIsText || kIsTime), WrapIn(kDatetimeOperand))},
+       Cast(kFirst, (kIsParameter && kIsTime) || (kHasParameter && kIsConstant && kIsText),
+            WrapIn(kDatetimeOperand))},
       {kIsRelation && Second(kIsNumber),
        Cast(kFirst, kIsTemporal && !kIsMistyped && kChoosesNumber,
             CastTo(DataType::Numeric(kMaxDecimalPrecision, kMaxFractionalDigits)))},
@@ -477,6 +538,8 @@ Action MakeRelationAction(const ColumnSteps& column) {
       {First(kIsColumn && kIsBigInt), Cast(kLast, kIsJson && kIsLiteral, CastToWidestDecimal)},
       {First(kIsYear && !kIsConstant) && Second(kIsTemporal && !kIsConstant),
        Refuse("comparison of a YEAR column with a date or time; apply YEAR()")},
+      {First(kIsColumn && kIsYear),
+       Cast(kLast, WasSentAs(kIsParameter && kHasDate), CastToYearOrder)},
       column.years,
   });
 }
@@ -502,7 +565,7 @@ Action MakeBetweenAction(const ColumnSteps& column) {
       {!Any(kIsNumber),
        ApplyFirst({
            {Any(kHasDate), Cast(kFirst, !kHasDate, WrapIn(kDatetimeOperand))},
-           {First(kIsText) || kComparesTimeAsText, Cast(kEach, kIsTime, CastToText)},
+           {First(kIsText) || kComparesTimeAsText, CastToComparedText(kEach, kIsTime)},
        })},
       column.time_texts,
   });
@@ -529,7 +592,7 @@ Action MakeInAction(const ColumnSteps& column) {
       {!All(kItems, kIsConstant && (kIsInteger || HasTypeId(TypeId::kNull))),
        Cast(kItems, kIsInteger, MatchSignedness)},
       {First(kIsPlainText), Cast(kItems, kIsNumberWithoutIndex, CastToDouble)},
-      {First(kIsText), Cast(kItems, kIsTime, CastToText)},
+      {First(kIsText), CastToComparedText(kItems, kIsTime)},
       {All(kItems, kIsText), convert_texts},
       {Any(kItems, kHasDate) && All(kItems, kIsConstant && (!kIsNumber || kIsDouble)),
        ApplyEach({column.years})},
@@ -546,10 +609,8 @@ Action MakeCaseAction() {
   return ApplyEach({
       {Any(kItems, kIsNumber) && !Any(kItems, kIsText), Cast(kFirst, kHasOwnNumber, CastToDouble)},
       {kAlways, Cast(kItems, kIsInteger, MatchSignedness)},
-      {First(kIsText), Cast(kItems, kHasDate,
-                            [](Operand date, const Call& call) {
-                              return CastToCollation(date, call.arguments[0]->type().collation);
-                            })},
+      {First(kIsText), Cast(kItems, kIsTemporal && WasSentAs(kIsText), RemoveParameterCast)},
+      {First(kIsText), CastToComparedText(kItems, kHasDate)},
       {First(kIsPlainText), Cast(kItems, kIsNumber, CastToDouble)},
       {First(kIsNumber), Cast(kItems, kIsJson, CastToDouble)},
       {kAlways, Cast(kItems, kIsJson, CastToText)},

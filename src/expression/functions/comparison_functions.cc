@@ -224,8 +224,9 @@ class ExtremeNode final : public Expression {
  private:
   static void UpdateExtreme(const Value& value, const DataType& type, Value* extreme) {
     const int order = extreme->is_null() ? 1 : Sign * CompareValues(value, *extreme, type);
-    // Of equal texts, GREATEST gives the last.
-    if (order > 0 || (order == 0 && Sign > 0 && type.IsString())) *extreme = value;
+    // Of equal texts or decimals, GREATEST gives the last.
+    const bool prefers_last = Sign > 0 && (type.IsString() || type.id == TypeId::kDecimal);
+    if (order > 0 || (order == 0 && prefers_last)) *extreme = value;
   }
 
   ExpressionList operands_;

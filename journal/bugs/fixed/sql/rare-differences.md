@@ -30,7 +30,7 @@ differed in their value or type and 15 in an error. For commit fbb7d93, those we
 | `STRCMP` in JSON | `true` for -1 | Kept |
 | `JSON_VALID` of bytes in a check | False for valid JSON, so the column accepts only NULL | Kept, because tables of earlier releases rely on it |
 
-The other differences of that run were not reduced to cases. [A remainder is open](../../open/mixed-operand-types.md).
+The other differences of that run were not reduced to cases. [A later run](mixed-operand-types.md) classified its differences.
 
 **Tests.** `column_conversions.test`, `parameter_types.test` and `foreign_key_order.test` in `tests/sql/answers`.
 `tests/differential/test_conversion_accuracy.py` has both answers of each kept case.
