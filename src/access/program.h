@@ -20,6 +20,10 @@
 #include "base/key_range.h"
 #include "base/status.h"
 
+namespace twinleaf::io {
+struct Environment;
+}
+
 // The leaf side of the boundary between SQL and the transactional key-value layer. That layer runs
 // opaque programs next to the data: plan fragments in production, small scripts in the simulator.
 namespace twinleaf::access {
@@ -67,6 +71,9 @@ struct Program {
   mutable std::atomic<uint32_t> pinned_read_count = 4;
   // For the coordinator: a stream of the latest call had several chunks.
   mutable std::atomic<bool> has_long_output = false;
+  // For the coordinator: a run on one partition streams its output, but one on several must sort
+  // all of it first.
+  mutable std::atomic<bool> prefers_single_partitions = false;
 };
 
 // Two locks are compatible if both are kShared, or both kIncrement, which only TryIncrement()
@@ -196,6 +203,10 @@ class ProgramContext {
     step();
     return OkStatus();
   }
+
+  // Returns the environment for the run's spill files, which suspend its fiber. Null means that the
+  // run must do without them.
+  virtual StatusOr<const io::Environment*> GetSpillEnvironment() { return nullptr; }
 };
 
 // Immutable, so several threads and fibers can run it at once.

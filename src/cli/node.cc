@@ -152,6 +152,10 @@ class RocksDbPlatform final : public node::Platform {
   std::optional<storage::RocksDbStoreFactory> store_factory_;  // Only a leaf has one.
 };
 
+// The disk space that spill files leave free. It exceeds the reserve of a row store, so that they
+// never stop its log or its flushes.
+constexpr uint64_t kSpillReservePerShard = uint64_t{192} << 20;
+
 // The parts of a running node. It is never destroyed: a node stops by ending its process, so
 // every start exercises crash recovery.
 class Process {
@@ -170,6 +174,9 @@ class Process {
                               ? GetLeafMemoryBudget(options_.memory_limit, agent_->GetShardCount())
                               : GetAggregatorMemoryBudget(options_.memory_limit),
                           environment.compute_workers);
+    runtime_.disk().ConfigureTemporaryFiles(
+        options_.control.data_directory,
+        kSpillReservePerShard * (is_leaf() ? agent_->GetShardCount() : 1));
     topology::ControlClient* control = agent_->CreateClient(environment);
     ServeStatusRequests(agent_->GetMessenger().GetTransport(kControlShard), control);
     if (is_leaf()) {

@@ -97,6 +97,11 @@ Status Frame::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
   return OkStatus();
 }
 
+StatusOr<const io::Environment*> Frame::GetSpillEnvironment() {
+  if (program_ != nullptr) return program_->GetSpillEnvironment();
+  return statement_->long_work == nullptr ? nullptr : &statement_->long_work->environment();
+}
+
 Status Frame::CheckInterrupt(size_t row_count) {
   if (program_ != nullptr) return program_->CountComputedRows(row_count);
   return statement_->check_interrupt ? statement_->check_interrupt() : OkStatus();

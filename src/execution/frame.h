@@ -143,6 +143,18 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   // Runs `step`, which takes milliseconds or more and does not evaluate expressions, on another
   // thread.
   Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
+  // Returns the environment for spill files, or null if the run has none.
+  StatusOr<const io::Environment*> GetSpillEnvironment();
+
+  // Like GetSpillEnvironment(), but also returns null if a buffer of `size` bytes should stay in
+  // memory.
+  StatusOr<const io::Environment*> CheckSpillThreshold(size_t size) {
+    if (!memory_.ShouldSpill(size)) [[likely]] {
+      return nullptr;
+    }
+    return GetSpillEnvironment();
+  }
+
   // Enlarges a large string, vector or hash table on another thread, shortly before an insertion
   // would.
   template <typename Container>

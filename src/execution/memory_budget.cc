@@ -1,8 +1,30 @@
 #include "execution/memory_budget.h"
 
+#include <cstdint>
+
 #include "base/errors.h"
 
 namespace twinleaf::execution {
+
+namespace {
+
+size_t forced_spill_threshold = SIZE_MAX;
+
+}  // namespace
+
+void SetSpillThresholdForTesting(size_t size) { forced_spill_threshold = size; }
+
+bool MemoryBudget::ShouldSpill(size_t size) const {
+  if (size >= forced_spill_threshold) return true;
+  if (size < kStepSize / 4) return false;
+  const size_t budget = GetMemoryBudget();
+  if (size > budget / 8) return true;
+  // A container can double its capacity between two calls.
+  const size_t reserved_size = GetReservedMemory() + 2 * size;
+  const size_t used_size = used_ + size;
+  return size > budget / 128 ? reserved_size > budget / 8 * 5 || used_size > budget / 16 * 5
+                             : reserved_size > budget / 8 * 7 || used_size > budget / 16 * 7;
+}
 
 size_t GetCacheSizeLimit() {
   const size_t budget = GetMemoryBudget();
@@ -22,8 +44,7 @@ Status MemoryBudget::Reserve() {
 void MemoryCharge::Release(size_t size) {
   size_ -= size;
   budget_->used_ -= size;
-  if (budget_->used_ < budget_->reservation_.size())
-    budget_->reservation_.ForceResize(budget_->used_);
+  budget_->ReleaseUnusedMemory();
 }
 
 }  // namespace twinleaf::execution

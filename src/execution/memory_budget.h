@@ -12,6 +12,9 @@ namespace twinleaf::execution {
 // zero while more than half of the node's memory budget is in use.
 size_t GetCacheSizeLimit();
 
+// Makes every buffer of `size` bytes or more spill, so that small inputs exercise that code.
+void SetSpillThresholdForTesting(size_t size);
+
 // The rows that one run of a statement or fragment buffers for sorts, joins, groups and writes.
 // They get at most half of the node's memory budget; beyond that the run fails with
 // errors::kOutOfMemory. Not thread-safe.
@@ -20,6 +23,15 @@ class MemoryBudget {
   MemoryBudget() = default;
   MemoryBudget(const MemoryBudget&) = delete;
   MemoryBudget& operator=(const MemoryBudget&) = delete;
+
+  // Returns whether a buffer of `size` bytes should move to the disk. The threshold falls as the
+  // run and the node use more memory.
+  bool ShouldSpill(size_t size) const;
+
+  // Returns to the node what destroyed or smaller charges no longer use.
+  void ReleaseUnusedMemory() {
+    if (used_ < reservation_.size()) reservation_.ForceResize(used_);
+  }
 
  private:
   friend class MemoryCharge;

@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_ROW_BUFFER_H_
 
 #include <limits>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,41 +14,57 @@
 
 namespace twinleaf::execution {
 
-// Saves and restores some slots of a frame, in encoded form, within the frame's memory budget.
-// `slots` must outlive it.
+// Saves and restores some slots of a frame, in encoded form. Rows beyond the frame's memory budget
+// go to a spill file, of which some pages are cached. `slots` must outlive it.
 class RowBuffer {
  public:
-  RowBuffer(Frame& frame, std::span<const plan::Slot> slots)
-      : frame_(frame), slots_(slots), charge_(frame.memory()) {}
+  RowBuffer(Frame& frame, std::span<const plan::Slot> slots);
+  ~RowBuffer();
 
-  size_t size() const { return offsets_.size(); }
-  size_t GetUsedSize() const { return bytes_.size() + offsets_.size() * sizeof(size_t); }
+  size_t size() const { return spilled_row_count_ + offsets_.size(); }
+  // Includes the spilled rows.
+  size_t GetUsedSize() const { return spilled_size_ + GetBufferedSize(); }
   Frame& frame() const { return frame_; }
 
-  Status SaveRow() {
-    TL_RETURN_IF_ERROR(frame_.GrowAhead(offsets_));
-    TL_RETURN_IF_ERROR(frame_.GrowAhead(bytes_));
-    offsets_.push_back(bytes_.size());
-    frame_.WriteSlots(slots_, &bytes_);
-    return charge_.Resize(bytes_.capacity() + offsets_.capacity() * sizeof(size_t));
-  }
+  // For an owner that has its own way to spill.
+  void DisableSpilling() { can_spill_ = false; }
 
-  void RestoreRow(size_t index) {
-    ByteReader reader(std::string_view(bytes_).substr(offsets_[index]));
+  Status SaveRow();
+
+  Status RestoreRow(size_t index) {
+    if (index < spilled_row_count_) [[unlikely]] {
+      return RestoreSpilledRow(index);
+    }
+    ByteReader reader(std::string_view(bytes_).substr(offsets_[index - spilled_row_count_]));
     frame_.ReadSlots(slots_, reader);
+    return OkStatus();
   }
 
-  void Clear() {
-    bytes_.clear();
-    offsets_.clear();
+  // Returns the encoded slots of a row. Requires DisableSpilling().
+  std::string_view GetEncodedRow(size_t index) const {
+    const size_t end = index + 1 < offsets_.size() ? offsets_[index + 1] : bytes_.size();
+    return std::string_view(bytes_).substr(offsets_[index], end - offsets_[index]);
   }
+
+  void Clear();
 
  private:
+  struct SpilledPages;
+
+  size_t GetBufferedSize() const { return bytes_.size() + offsets_.size() * sizeof(size_t); }
+  Status SpillRows();
+  Status RestoreSpilledRow(size_t index);
+
   Frame& frame_;
   std::span<const plan::Slot> slots_;
   MemoryCharge charge_;
+  // The rows after the spilled ones.
   std::string bytes_;
   std::vector<size_t> offsets_;
+  bool can_spill_ = true;
+  size_t spilled_row_count_ = 0;
+  size_t spilled_size_ = 0;
+  std::unique_ptr<SpilledPages> spilled_;
 };
 
 // Groups the rows of a RowBuffer into chains, each in the order of the buffer.
@@ -78,11 +95,18 @@ class RowChains {
     next_rows_.push_back(kNoRow);
   }
 
+  Status VisitRowIndexes(size_t chain_index, absl::FunctionRef<Status(size_t)> visit) const {
+    for (size_t row = chains_[chain_index].first; row != kNoRow; row = next_rows_[row]) {
+      TL_RETURN_IF_ERROR(visit(row));
+    }
+    return OkStatus();
+  }
+
   // Restores each row of `chain_index` from `rows`, and calls `visit`.
   Status VisitRows(size_t chain_index, RowBuffer& rows, RowConsumer visit) const {
     for (size_t row = chains_[chain_index].first; row != kNoRow; row = next_rows_[row]) {
       TL_RETURN_IF_ERROR(rows.frame().CountRow());
-      rows.RestoreRow(row);
+      TL_RETURN_IF_ERROR(rows.RestoreRow(row));
       TL_RETURN_IF_ERROR(visit());
     }
     return OkStatus();

@@ -17,6 +17,13 @@ constexpr size_t kMaxCacheEntryCount = 2048;
 // Bounds the memory that the cache keeps alive.
 constexpr size_t kMaxCachedKeySize = 512;
 
+constexpr char kScalarTag = 's';
+constexpr char kEncodedKeyTag = 'e';
+
+std::string EncodeScalar(int64_t scalar) {
+  return std::string(reinterpret_cast<const char*>(&scalar), sizeof(scalar)) + kScalarTag;
+}
+
 }  // namespace
 
 KeyLayout::KeyLayout(std::span<const DataType> row_types, std::span<const uint32_t> slots) {
@@ -53,11 +60,32 @@ size_t KeyIndex::LookUpInCache(RowView row, bool should_insert) {
   return index;
 }
 
-size_t KeyIndex::LookUpEncodedKey(RowView row, bool should_insert) {
+// The last byte tells the table.
+std::string_view KeyIndex::EncodeKey(RowView row) {
+  if (parts_.size() == 1 && IsSignedScalar(row[parts_[0].slot]))
+    return key_ = EncodeScalar(row[parts_[0].slot].GetInt());
+  EncodeParts(row);
+  return key_ += kEncodedKeyTag;
+}
+
+Status KeyIndex::VisitKeys(
+    absl::FunctionRef<Status(std::string_view key, size_t index)> visit) const {
+  for (const auto& [scalar, index] : scalar_indexes_)
+    TL_RETURN_IF_ERROR(visit(EncodeScalar(scalar), index));
+  for (const auto& [key, index] : encoded_indexes_)
+    TL_RETURN_IF_ERROR(visit(key + kEncodedKeyTag, index));
+  return OkStatus();
+}
+
+void KeyIndex::EncodeParts(RowView row) {
   key_.clear();
   for (const KeyLayout::Part& part : parts_) {
     AppendKeyPart(row[part.slot], part.type, SortOrder::kAscending, &key_);
   }
+}
+
+size_t KeyIndex::LookUpEncodedKey(RowView row, bool should_insert) {
+  EncodeParts(row);
   if (!should_insert) {
     const auto found = encoded_indexes_.find(key_);
     return found == encoded_indexes_.end() ? kNotFound : found->second;

@@ -8,8 +8,11 @@
 #include <limits>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
+#include "base/status.h"
 #include "types/data_type.h"
 #include "types/value.h"
 
@@ -56,6 +59,11 @@ class KeyIndex {
   // A new key gets the previous size().
   size_t FindOrInsert(RowView row) { return LookUpKey</*ShouldInsert=*/true>(row); }
 
+  // Returns bytes that are equal exactly for equal keys, and valid until the next call.
+  std::string_view EncodeKey(RowView row);
+  // Visits that encoding and the number of each key, in any order.
+  Status VisitKeys(absl::FunctionRef<Status(std::string_view key, size_t index)> visit) const;
+
   // Includes the room that the next growth of the tables takes.
   size_t GetHeapSize() const { return heap_size_; }
   // Only for reserving room.
@@ -85,6 +93,7 @@ class KeyIndex {
   size_t InsertScalar(int64_t scalar);
   size_t LookUpInCache(RowView row, bool should_insert);
   size_t LookUpEncodedKey(RowView row, bool should_insert);
+  void EncodeParts(RowView row);  // Into `key_`.
   void ResizeCache();
 
   std::span<const KeyLayout::Part> parts_;

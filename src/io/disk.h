@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +43,20 @@ class File {
                             StatusCallback callback) = 0;
 };
 
+// A file without a name. Its space is freed when it is destroyed, which can block, or when the
+// process ends. Thread-safe.
+class TemporaryFile {
+ public:
+  virtual ~TemporaryFile() = default;
+
+  // Blocks. Returns errors::kTemporarySpaceFull rather than use the disk's reserve.
+  virtual Status Write(uint64_t offset, std::string_view data) = 0;
+  // Blocks. Fills `buffer`.
+  virtual Status Read(uint64_t offset, std::span<char> buffer) = 0;
+  // Like Read(), but returns false instead of waiting for the disk.
+  virtual bool TryRead(uint64_t offset, std::span<char> buffer) = 0;
+};
+
 // A file system. Every call blocks and is thread-safe. Changes of directories are durable on
 // return. A missing path gives errors::kFileNotFound.
 class Disk {
@@ -59,6 +74,7 @@ class Disk {
   // Replaces `new_path` atomically if it exists.
   virtual Status RenameFile(const std::string& old_path, const std::string& new_path) = 0;
   virtual Status RemoveFile(const std::string& path) = 0;
+  virtual StatusOr<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() = 0;
 };
 
 // Replaces the file at `path` atomically and durably with `contents`, its `format_version` and a

@@ -44,6 +44,7 @@ class LongWorkScheduler {
     environment_.compute_workers->Submit([object = std::move(object)] {});
   }
 
+  const Environment& environment() const { return environment_; }
   MonotonicTime GetTime() const { return environment_.clock->GetMonotonicTime(); }
 
  private:

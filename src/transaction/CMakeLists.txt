@@ -1,1 +1,1 @@
-twinleaf_add_library(transaction twinleaf_access twinleaf_locking twinleaf_replication twinleaf_storage twinleaf_topology)
+twinleaf_add_library(transaction twinleaf_access twinleaf_spill twinleaf_locking twinleaf_replication twinleaf_storage twinleaf_topology)

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "execution/memory_budget.h"
 #include "tests/sql/runner.h"
 
 namespace twinleaf::sql_runner {
@@ -40,6 +41,9 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--port", options.port, "Use the Twinleaf or MySQL server on this loopback port");
   app.add_option("--setup", options.setup_statement, "A statement to run before each script");
+  app.add_option_function<size_t>(
+      "--spill-threshold", twinleaf::execution::SetSpillThresholdForTesting,
+      "The bytes from which each buffer of the in-process server spills");
   app.add_flag("--update", options.should_update, "Store the actual lines in `result` records");
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -2,6 +2,7 @@
 #include <vector>
 
 #include "execution/operator_builder.h"
+#include "execution/operators/spilled_groups.h"
 #include "execution/row_buffer.h"
 #include "expression/key_index.h"
 
@@ -37,12 +38,14 @@ class AggregateOperator : public Operator {
     const bool has_keys = !key_layout_.parts().empty();
     const RowView row = frame.slots();
     std::optional<Groups> groups(std::in_place, *this, frame);
+    std::unique_ptr<SpilledGroups> spilled_groups;
     TL_RETURN_IF_ERROR(input_->Run(frame, [&]() -> Status {
       const size_t group = has_keys ? groups->keys.FindOrInsert(row) : 0;
       const bool is_new = group == groups->rows.size();
       if (is_new) [[unlikely]] {
         TL_RETURN_IF_ERROR(AddGroup(*groups));
       }
+      const size_t old_state_size = groups->state_charge.size();
       AggregateState* state = groups->states.data() + group * width;
       for (const plan::AggregateOutput& aggregate : node_.aggregates) {
         if (node_.MergesStates() || !aggregate.function->TryAddInline(row, *state)) {
@@ -50,12 +53,20 @@ class AggregateOperator : public Operator {
         }
         ++state;
       }
-      if (!is_new || !ShouldFlush(*groups)) return OkStatus();
-      // This ends with the values of the current row in the slots, as the input expects.
-      TL_RETURN_IF_ERROR(EmitGroups(*groups, frame, consume));
-      groups.emplace(*this, frame);
-      return OkStatus();
+      if (!is_new && groups->state_charge.size() <= old_state_size) [[likely]] {
+        return OkStatus();
+      }
+      return LimitMemory(groups, spilled_groups, consume);
     }));
+
+    if (spilled_groups != nullptr) {
+      TL_RETURN_IF_ERROR(SpillGroups(*groups, *spilled_groups));
+      groups.reset();
+      frame.memory()->ReleaseUnusedMemory();
+      return spilled_groups->EmitGroups(
+          [&](std::span<const AggregateState> states) { return WriteResults(frame, states); },
+          consume);
+    }
     if (groups->rows.size() == 0 && node_.has_default_row) {
       for (const plan::Slot slot : group_slots_) frame[slot].SetNull();
       TL_RETURN_IF_ERROR(AddGroup(*groups));
@@ -68,12 +79,21 @@ class AggregateOperator : public Operator {
   // The result of a larger collection of values is computed on another thread.
   static constexpr size_t kMaxInlineStateSize = size_t{1} << 20;
 
+  // The receiver of a partial state can have less memory, and cannot spill within it.
+  static constexpr size_t kMaxPartialStateSize = size_t{4} << 20;
+
   struct Groups {
     Groups(const AggregateOperator& owner, Frame& frame)
         : keys(owner.key_layout_),
           rows(frame, owner.group_slots_),
           key_charge(frame.memory()),
-          state_charge(frame.memory()) {}
+          state_charge(frame.memory()) {
+      rows.DisableSpilling();
+    }
+
+    size_t GetMemorySize() const {
+      return key_charge.size() + state_charge.size() + rows.GetUsedSize();
+    }
 
     KeyIndex keys;
     RowBuffer rows;
@@ -97,17 +117,56 @@ class AggregateOperator : public Operator {
 
   // Partial groups are passed on when they take much memory, so that they need no more.
   bool ShouldFlush(const Groups& groups) const {
-    return !combines_rows_ ||
-           (IsPartial() && groups.rows.size() % kGroupsPerMemoryCheck == 0 &&
-            groups.key_charge.size() + groups.state_charge.size() + groups.rows.GetUsedSize() >
-                GetCacheSizeLimit());
+    const size_t size = groups.GetMemorySize();
+    return !combines_rows_ || groups.rows.frame().memory()->ShouldSpill(size) ||
+           groups.state_charge.size() > groups.rows.size() * kMaxPartialStateSize ||
+           (groups.rows.size() % kGroupsPerMemoryCheck == 0 && size > GetCacheSizeLimit());
+  }
+
+  // Empties `groups` if they are too large. It keeps the current row in the slots, as the input
+  // expects.
+  Status LimitMemory(std::optional<Groups>& groups, std::unique_ptr<SpilledGroups>& spilled_groups,
+                     RowConsumer consume) const {
+    Frame& frame = groups->rows.frame();
+    if (IsPartial()) {
+      if (!ShouldFlush(*groups)) return OkStatus();
+    } else {
+      TL_ASSIGN_OR_RETURN(const io::Environment* environment,
+                          frame.CheckSpillThreshold(groups->GetMemorySize()));
+      if (environment == nullptr || node_.aggregates.empty()) return OkStatus();
+      if (spilled_groups == nullptr)
+        spilled_groups = std::make_unique<SpilledGroups>(node_, group_slots_, frame);
+    }
+
+    plan::Slots slots = group_slots_;
+    for (const plan::AggregateOutput& aggregate : node_.aggregates) slots.push_back(aggregate.slot);
+    Row current_row;
+    for (const plan::Slot slot : slots) current_row.push_back(frame[slot]);
+    TL_RETURN_IF_ERROR(IsPartial() ? EmitGroups(*groups, frame, consume)
+                                   : SpillGroups(*groups, *spilled_groups));
+    for (size_t i = 0; i < slots.size(); ++i) frame[slots[i]] = std::move(current_row[i]);
+    groups.emplace(*this, frame);
+    frame.memory()->ReleaseUnusedMemory();
+    return OkStatus();
+  }
+
+  Status SpillGroups(Groups& groups, SpilledGroups& spilled_groups) const {
+    const size_t width = node_.aggregates.size();
+    for (size_t group = 0; group < groups.rows.size(); ++group) {
+      TL_RETURN_IF_ERROR(groups.rows.frame().CountRow());
+      TL_RETURN_IF_ERROR(groups.rows.RestoreRow(group));
+      const std::span states = std::span(groups.states).subspan(group * width, width);
+      TL_RETURN_IF_ERROR(spilled_groups.AddGroup(states));
+      for (AggregateState& state : states) state = {};
+    }
+    return OkStatus();
   }
 
   Status EmitGroups(Groups& groups, Frame& frame, RowConsumer consume) const {
     const size_t width = node_.aggregates.size();
     for (size_t group = 0; group < groups.rows.size(); ++group) {
       TL_RETURN_IF_ERROR(frame.CountRow());
-      groups.rows.RestoreRow(group);
+      TL_RETURN_IF_ERROR(groups.rows.RestoreRow(group));
       TL_RETURN_IF_ERROR(
           WriteResults(frame, std::span(groups.states).subspan(group * width, width)));
       TL_RETURN_IF_ERROR(consume());
@@ -118,17 +177,29 @@ class AggregateOperator : public Operator {
   Status RunDistinct(Frame& frame, RowConsumer consume) const {
     KeyIndex keys(key_layout_);
     MemoryCharge charge(frame.memory());
-    return input_->Run(frame, [&]() -> Status {
+    std::unique_ptr<SpilledDistinctRows> spilled_rows;
+    TL_RETURN_IF_ERROR(input_->Run(frame, [&]() -> Status {
+      if (spilled_rows != nullptr) [[unlikely]] {
+        return keys.Find(frame.slots()) == KeyIndex::kNotFound ? spilled_rows->AddRow()
+                                                               : OkStatus();
+      }
       const size_t key_count = keys.size();
       if (keys.FindOrInsert(frame.slots()) < key_count) return OkStatus();
-      if (IsPartial() && keys.size() % kGroupsPerMemoryCheck == 0 &&
-          keys.GetHeapSize() > GetCacheSizeLimit()) {
+      if (!IsPartial()) {
+        TL_ASSIGN_OR_RETURN(const io::Environment* environment,
+                            frame.CheckSpillThreshold(keys.GetHeapSize()));
+        if (environment != nullptr)
+          spilled_rows = std::make_unique<SpilledDistinctRows>(node_.keys, group_slots_, frame);
+      } else if (frame.memory()->ShouldSpill(keys.GetHeapSize()) ||
+                 (keys.size() % kGroupsPerMemoryCheck == 0 &&
+                  keys.GetHeapSize() > GetCacheSizeLimit())) {
         keys = KeyIndex(key_layout_);  // The final phase removes the repetitions.
       }
       TL_RETURN_IF_ERROR(GrowAhead(keys, frame));
       TL_RETURN_IF_ERROR(charge.Resize(keys.GetHeapSize()));
       return consume();
-    });
+    }));
+    return spilled_rows == nullptr ? OkStatus() : spilled_rows->EmitRows(consume);
   }
 
   Status Accumulate(const plan::AggregateOutput& aggregate, Frame& frame, AggregateState& state,

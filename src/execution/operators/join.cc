@@ -144,7 +144,7 @@ class BatchedJoinOperator : public Operator {
 
     Status JoinFetchedRows() {
       for (size_t row = 0; row < left_rows_.size(); ++row) {
-        left_rows_.RestoreRow(row);
+        TL_RETURN_IF_ERROR(left_rows_.RestoreRow(row));
         TL_RETURN_IF_ERROR(JoinLeftRow(left_lookups_[row]));
       }
       left_rows_.Clear();

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "execution/operators/key_prefix.h"
 #include "execution/operators/prefix_ranges.h"
+#include "spill/key_prefix.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::execution {
@@ -313,7 +313,7 @@ void NormalizeIntervals(const IndexCodec& codec, KeyIntervals& intervals, bool i
   for (uint32_t i = 0; i < order.size(); ++i) {
     const std::string_view key = intervals[i].range.begin;
     order[i] = {is_by_partition ? intervals[i].partition.value_or(0) : 0, i,
-                LoadKeyPrefix(key.substr(codec.key_prefix().size()))};
+                spill::LoadKeyPrefix(key.substr(codec.key_prefix().size()))};
   }
   std::ranges::sort(order, [&](Position left, Position right) {
     if (left.group != right.group) return left.group < right.group;

@@ -1,4 +1,5 @@
 #include "execution/operator_builder.h"
+#include "execution/operators/spilled_hash_table.h"
 #include "execution/row_buffer.h"
 #include "expression/key_index.h"
 
@@ -22,9 +23,15 @@ class MaterializeOperator : public Operator {
     TL_ASSIGN_OR_RETURN(Table* const table, GetTable(frame));
     if (table->is_abandoned) return RepeatInput(frame, consume);
     TL_ASSIGN_OR_RETURN(const bool has_key, EvaluateKey(&plan::HashKey::probe, frame, table->key));
+    if (has_key && table->spilled != nullptr) [[unlikely]] {
+      return table->spilled->VisitValues(table->keys.EncodeKey(table->key), [&](ByteReader& row) {
+        frame.ReadSlots(node_.slots, row);
+        return consume();
+      });
+    }
     const size_t chain = has_key ? table->keys.Find(table->key) : KeyIndex::kNotFound;
     if (chain == KeyIndex::kNotFound) return OkStatus();
-    return table->chains.VisitRows(chain, table->rows, consume);
+    return table->chains.VisitRows(chain, *table->rows, consume);
   }
 
  private:
@@ -33,12 +40,16 @@ class MaterializeOperator : public Operator {
 
   struct Table : OperatorState {
     Table(const MaterializeOperator& owner, Frame& frame)
-        : rows(frame, owner.node_.slots),
+        : rows(std::make_unique<RowBuffer>(frame, owner.node_.slots)),
           charge(frame.memory()),
           key(owner.node_.keys.size()),
-          keys(owner.key_layout_) {}
+          keys(owner.key_layout_) {
+      rows->DisableSpilling();
+    }
 
-    RowBuffer rows;
+    // Exactly one of these is set. The second also replaces `keys` and `chains`.
+    std::unique_ptr<RowBuffer> rows;
+    std::unique_ptr<SpilledHashTable> spilled;
     MemoryCharge charge;
     Row key;  // The last one that was evaluated.
     KeyIndex keys;
@@ -111,9 +122,15 @@ class MaterializeOperator : public Operator {
   Status FillTable(Table& table, Frame& frame) const {
     for (const plan::Slot slot : node_.dependencies) table.dependencies.push_back(frame[slot]);
     table.partition = frame.partition();
-    return input_->Run(frame, [&]() -> Status {
+    std::string row;
+    TL_RETURN_IF_ERROR(input_->Run(frame, [&]() -> Status {
       TL_ASSIGN_OR_RETURN(const bool has_key, EvaluateKey(&plan::HashKey::build, frame, table.key));
       if (!has_key) return OkStatus();
+      if (table.spilled != nullptr) [[unlikely]] {
+        row.clear();
+        frame.WriteSlots(node_.slots, &row);
+        return table.spilled->AddEntry(table.keys.EncodeKey(table.key), row);
+      }
       const size_t chain = table.keys.FindOrInsert(table.key);
       if (chain == table.chains.size()) table.chains.AddChain();
       table.chains.AddRow(chain);
@@ -121,12 +138,31 @@ class MaterializeOperator : public Operator {
       TL_RETURN_IF_ERROR(table.chains.GrowAhead(frame));
       TL_RETURN_IF_ERROR(
           table.charge.Resize(table.keys.GetHeapSize() + table.chains.GetHeapSize()));
-      TL_RETURN_IF_ERROR(table.rows.SaveRow());
-      if (!node_.can_repeat_input) return OkStatus();
-      const size_t size = table.charge.size() + table.rows.GetUsedSize();
-      table.is_abandoned = size > kMaxSmallTableSize && size > GetCacheSizeLimit();
-      return table.is_abandoned ? StopRows() : OkStatus();
-    });
+      TL_RETURN_IF_ERROR(table.rows->SaveRow());
+
+      const size_t size = table.charge.size() + table.rows->GetUsedSize();
+      table.is_abandoned =
+          node_.can_repeat_input && size > kMaxSmallTableSize && size > GetCacheSizeLimit();
+      if (table.is_abandoned) return StopRows();
+      TL_ASSIGN_OR_RETURN(const io::Environment* environment, frame.CheckSpillThreshold(size));
+      return environment == nullptr ? OkStatus() : SpillTable(table, frame, *environment);
+    }));
+    return table.spilled == nullptr ? OkStatus() : table.spilled->Finish();
+  }
+
+  Status SpillTable(Table& table, Frame& frame, const io::Environment& environment) const {
+    table.spilled = std::make_unique<SpilledHashTable>(frame, environment);
+    TL_RETURN_IF_ERROR(table.keys.VisitKeys([&](std::string_view key, size_t chain) {
+      return table.chains.VisitRowIndexes(chain, [&](size_t row) {
+        TL_RETURN_IF_ERROR(frame.CountRow());
+        return table.spilled->AddEntry(key, table.rows->GetEncodedRow(row));
+      });
+    }));
+    table.rows = nullptr;
+    table.keys = KeyIndex(key_layout_);
+    table.chains = {};
+    table.charge.Release(table.charge.size());
+    return OkStatus();
   }
 
   OperatorPointer input_;

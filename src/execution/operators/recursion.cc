@@ -38,7 +38,7 @@ class RecursionOperator : public Operator {
       }
       for (const size_t end = queue.size(); next < end; ++next) {
         TL_RETURN_IF_ERROR(frame.CountRow());
-        queue.RestoreRow(next);
+        TL_RETURN_IF_ERROR(queue.RestoreRow(next));
         for (size_t i = 0; i < node_.slots.size(); ++i) {
           frame[node_.previous_slots[i]] = frame[node_.slots[i]];
         }

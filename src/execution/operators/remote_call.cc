@@ -118,7 +118,12 @@ FragmentCall::FragmentCall(Fragment fragment, const OperatorBuilder& builder)
         EncodeFragment(std::move(lock_fragment), builder.slot_types(), builder.subqueries())
             .program;
   }
+  const auto* sort = fragment.action == Fragment::Action::kSelect
+                         ? std::get_if<plan::Sort>(&fragment.root->operation)
+                         : nullptr;
+  const bool merges_partitions = sort != nullptr && sort->has_sorted_partitions && !sort->top;
   encoded_ = EncodeFragment(std::move(fragment), builder.slot_types(), builder.subqueries());
+  encoded_.program->prefers_single_partitions = merges_partitions;
 }
 
 StatusOr<CallResultPointer> FragmentCall::Start(Frame& frame,

@@ -42,7 +42,7 @@ class WindowPartition {
   Status AddRow() {
     key_.clear();
     frame_.AppendKey(node_.order_keys, &key_);
-    if (rows_.size() == 0 || key_ != previous_key_) peer_group_starts_.push_back(rows_.size());
+    starts_peer_group_.push_back(key_ != previous_key_);
     std::swap(key_, previous_key_);
     return rows_.SaveRow();
   }
@@ -51,21 +51,22 @@ class WindowPartition {
   Status EmitRows(RowConsumer consume) {
     std::vector<RunningAggregate> aggregates(node_.functions.size());
     Row results(node_.functions.size());
-    peer_group_starts_.push_back(rows_.size());
-    for (peer_group_ = 0; peer_group_ + 1 < peer_group_starts_.size(); ++peer_group_) {
-      peers_ = {peer_group_starts_[peer_group_], peer_group_starts_[peer_group_ + 1]};
+    starts_peer_group_.push_back(true);
+    for (peer_group_ = 0, peers_ = {}; peers_.end < rows_.size(); ++peer_group_) {
+      peers_ = {peers_.end, peers_.end + 1};
+      for (; !starts_peer_group_[peers_.end]; ++peers_.end) TL_RETURN_IF_ERROR(frame_.CountRow());
       for (row_ = peers_.begin; row_ < peers_.end; ++row_) {
         TL_RETURN_IF_ERROR(frame_.CountRow());
         for (size_t i = 0; i < results.size(); ++i) {
           TL_RETURN_IF_ERROR(ComputeFunction(node_.functions[i], aggregates[i], &results[i]));
         }
-        rows_.RestoreRow(row_);
+        TL_RETURN_IF_ERROR(rows_.RestoreRow(row_));
         for (size_t i = 0; i < results.size(); ++i) frame_[node_.functions[i].slot] = results[i];
         TL_RETURN_IF_ERROR(consume());
       }
     }
     rows_.Clear();
-    peer_group_starts_.clear();
+    starts_peer_group_.clear();
     return OkStatus();
   }
 
@@ -85,12 +86,12 @@ class WindowPartition {
   static constexpr size_t kMinSuffixCount = 8;
 
   Status EvaluateAt(size_t row, const plan::Expression& expression, Value* result) {
-    rows_.RestoreRow(row);
+    TL_RETURN_IF_ERROR(rows_.RestoreRow(row));
     return frame_.Evaluate(expression, result);
   }
 
   StatusOr<uint64_t> EvaluateCount(const plan::Expression& expression) {
-    rows_.RestoreRow(row_);
+    TL_RETURN_IF_ERROR(rows_.RestoreRow(row_));
     return EvaluateRowCount(expression, frame_);
   }
 
@@ -217,7 +218,7 @@ class WindowPartition {
   Status AddRowAt(size_t row, const expression::Aggregate& aggregate,
                   expression::AggregateState& state) {
     TL_RETURN_IF_ERROR(frame_.CountRow());
-    rows_.RestoreRow(row);
+    TL_RETURN_IF_ERROR(rows_.RestoreRow(row));
     return aggregate.Add(frame_.slots(), frame_.evaluation(), state);
   }
 
@@ -248,8 +249,7 @@ class WindowPartition {
     Value boundary;
     TL_RETURN_IF_ERROR(EvaluateAt(row_, bound.value, &boundary));
     if (frame_[key.slot].is_null() || boundary.is_null()) return peer_boundary;
-    const auto is_before_boundary = [&](size_t row) {
-      rows_.RestoreRow(row);
+    const auto is_before_boundary = [&] {
       const Value& value = frame_[key.slot];
       int order = value.is_null() ? -1
                                   : CompareWithBoundary(value, boundary, frame_.GetType(key.slot),
@@ -260,7 +260,8 @@ class WindowPartition {
     size_t low = 0;
     for (size_t high = rows_.size(); low < high;) {
       const size_t middle = low + (high - low) / 2;
-      if (is_before_boundary(middle)) {
+      TL_RETURN_IF_ERROR(rows_.RestoreRow(middle));
+      if (is_before_boundary()) {
         low = middle + 1;
       } else {
         high = middle;
@@ -274,7 +275,7 @@ class WindowPartition {
   RowBuffer rows_;
   MemoryCharge suffix_charge_;
   // Peers are rows with equal order keys.
-  std::vector<size_t> peer_group_starts_;
+  std::vector<bool> starts_peer_group_;  // By row.
   std::string key_;
   std::string previous_key_;
   // The row that is being computed.
@@ -301,7 +302,7 @@ class WindowOperator : public Operator {
         next_row.Clear();
         TL_RETURN_IF_ERROR(next_row.SaveRow());
         TL_RETURN_IF_ERROR(partition.EmitRows(consume));
-        next_row.RestoreRow(0);
+        TL_RETURN_IF_ERROR(next_row.RestoreRow(0));
       }
       return partition.AddRow();
     }));

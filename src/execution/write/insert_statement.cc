@@ -417,7 +417,8 @@ class InsertBody : public StatementBody {
         }
       }
       if (!source_slots_.empty()) {
-        rows.source_rows.RestoreRow(rows.headers[row].number - frame.statement()->first_row_number);
+        TL_RETURN_IF_ERROR(rows.source_rows.RestoreRow(rows.headers[row].number -
+                                                       frame.statement()->first_row_number));
         TL_RETURN_IF_ERROR(RestoreVariables(frame, rows.restored_variables));
       }
       const uint64_t inserted_count = counts.inserted;

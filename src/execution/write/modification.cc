@@ -85,7 +85,7 @@ void Modification::MoveChildrenFirst() {
 }
 
 Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts) const {
-  RowQueue source_rows(frame, saved_slots_);
+  RowBuffer source_rows(frame, saved_slots_);
   TL_RETURN_IF_ERROR(source_->Run(frame, [&] { return source_rows.SaveRow(); }));
 
   AssignedRows assigned_rows;
@@ -93,56 +93,47 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
 
   std::vector<size_t> visited_counts(assigned_rows.size());
   RelocatedRows relocated_rows(frame.memory());
-  return VisitTargetRows(
-      source_rows, /*is_last_visit=*/true, [&](size_t target, size_t source_row) -> Status {
-        const size_t assigned_row = assigns_before_writes_ ? visited_counts[target]++ : 0;
-        TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame,
-                            entries, counts);
-        Row row = writer.LoadRow();
-        Row original_row;
-        if (!node_.is_delete && tables_.size() > 1) {
-          if (tables_[target]->is_cascade_target) original_row = row;
-          writer.TrackCascades(&relocated_rows);
-          relocated_rows.UpdateLocator(tables_[target]->writer, &row);
-        }
-        // The statement itself may have changed the row since the source read it.
-        if (tables_[target]->is_cascade_target ||
-            std::ranges::count(tables_, tables_[target]) > 1) {
-          TL_ASSIGN_OR_RETURN(const bool exists,
-                              tables_[target]->writer.LockRow(row, entries, &row));
-          if (!exists) return OkStatus();
-          writer.StoreRow(node_.targets[target].row, row);
-        }
-        if (node_.is_delete) return writer.DeleteRow(row);
-        if (assigns_before_writes_) {
-          assigned_rows[target]->RestoreRow(assigned_row);
-          // An assignment that changes nothing does not undo a cascade.
-          for (size_t i = 0; i < original_row.size(); ++i) {
-            Value& value = frame[node_.targets[target].row[i]];
-            if (value == original_row[i]) value = row[i];
-          }
-        }
-        return writer.UpdateRow(row, source_row + 1);
-      });
+  return VisitTargetRows(source_rows, [&](size_t target, size_t source_row) -> Status {
+    const size_t assigned_row = assigns_before_writes_ ? visited_counts[target]++ : 0;
+    TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame, entries,
+                        counts);
+    Row row = writer.LoadRow();
+    Row original_row;
+    if (!node_.is_delete && tables_.size() > 1) {
+      if (tables_[target]->is_cascade_target) original_row = row;
+      writer.TrackCascades(&relocated_rows);
+      relocated_rows.UpdateLocator(tables_[target]->writer, &row);
+    }
+    // The statement itself may have changed the row since the source read it.
+    if (tables_[target]->is_cascade_target || std::ranges::count(tables_, tables_[target]) > 1) {
+      TL_ASSIGN_OR_RETURN(const bool exists, tables_[target]->writer.LockRow(row, entries, &row));
+      if (!exists) return OkStatus();
+      writer.StoreRow(node_.targets[target].row, row);
+    }
+    if (node_.is_delete) return writer.DeleteRow(row);
+    if (assigns_before_writes_) {
+      TL_RETURN_IF_ERROR(assigned_rows[target]->RestoreRow(assigned_row));
+      // An assignment that changes nothing does not undo a cascade.
+      for (size_t i = 0; i < original_row.size(); ++i) {
+        Value& value = frame[node_.targets[target].row[i]];
+        if (value == original_row[i]) value = row[i];
+      }
+    }
+    return writer.UpdateRow(row, source_row + 1);
+  });
 }
 
-Status Modification::VisitTargetRows(RowQueue& source_rows, bool is_last_visit,
-                                     TargetRowVisitor visit) const {
+Status Modification::VisitTargetRows(RowBuffer& source_rows, TargetRowVisitor visit) const {
   Frame& frame = source_rows.frame();
   // The primary key of each row that was visited, followed by the index of its target.
   absl::flat_hash_set<std::string> visited_keys;
   MemoryCharge charge(frame.memory());
   Row row;
-  for (size_t step = 0; step < source_rows.row_count() * tables_.size(); ++step) {
-    const size_t target = node_.is_delete ? step / source_rows.row_count() : step % tables_.size();
-    const size_t source_row =
-        node_.is_delete ? step % source_rows.row_count() : step / tables_.size();
+  for (size_t step = 0; step < source_rows.size() * tables_.size(); ++step) {
+    const size_t target = node_.is_delete ? step / source_rows.size() : step % tables_.size();
+    const size_t source_row = node_.is_delete ? step % source_rows.size() : step / tables_.size();
     TL_RETURN_IF_ERROR(frame.CountRow());
-    if (source_row == 0) source_rows.SeekToFirstRow();
-    source_rows.RestoreRow();
-    const bool is_last_target = target + 1 == tables_.size();
-    if (node_.is_delete || is_last_target)
-      source_rows.SeekToNextRow(is_last_visit && is_last_target);
+    TL_RETURN_IF_ERROR(source_rows.RestoreRow(source_row));
     if (node_.has_joins) {
       std::string key = EncodeTargetKey(target, frame, row);
       if (key.empty()) continue;
@@ -168,7 +159,7 @@ std::string Modification::EncodeTargetKey(size_t target, Frame& frame, Row& scra
   return key;
 }
 
-Status Modification::AssignAllRows(RowQueue& source_rows, AssignedRows* assigned_rows) const {
+Status Modification::AssignAllRows(RowBuffer& source_rows, AssignedRows* assigned_rows) const {
   Frame& frame = source_rows.frame();
   for (const EarlyAssignments& early : early_assignments_) {
     assigned_rows->push_back(std::make_unique<RowBuffer>(frame, early.slots));
@@ -179,19 +170,19 @@ Status Modification::AssignAllRows(RowQueue& source_rows, AssignedRows* assigned
   absl::flat_hash_map<std::string, size_t> first_row_indexes;  // By primary key.
   MemoryCharge charge(frame.memory());
   Row scratch;
-  return VisitTargetRows(
-      source_rows, /*is_last_visit=*/false, [&](size_t target, size_t source_row) {
-        if (shares_first_target && target == 0) {
-          std::string key = EncodeTargetKey(0, frame, scratch);
-          TL_RETURN_IF_ERROR(charge.Add(key.size() + kHashEntrySize));
-          first_row_indexes.emplace(std::move(key), first_rows.size());
-        } else if (node_.targets[target].reads_first_target) {
-          const auto found = first_row_indexes.find(EncodeTargetKey(0, frame, scratch));
-          if (found != first_row_indexes.end()) first_rows.RestoreRow(found->second);
-        }
-        TL_RETURN_IF_ERROR(AssignEarly(target, source_row + 1, frame));
-        return (*assigned_rows)[target]->SaveRow();
-      });
+  return VisitTargetRows(source_rows, [&](size_t target, size_t source_row) {
+    if (shares_first_target && target == 0) {
+      std::string key = EncodeTargetKey(0, frame, scratch);
+      TL_RETURN_IF_ERROR(charge.Add(key.size() + kHashEntrySize));
+      first_row_indexes.emplace(std::move(key), first_rows.size());
+    } else if (node_.targets[target].reads_first_target) {
+      const auto found = first_row_indexes.find(EncodeTargetKey(0, frame, scratch));
+      if (found != first_row_indexes.end())
+        TL_RETURN_IF_ERROR(first_rows.RestoreRow(found->second));
+    }
+    TL_RETURN_IF_ERROR(AssignEarly(target, source_row + 1, frame));
+    return (*assigned_rows)[target]->SaveRow();
+  });
 }
 
 Status Modification::AssignEarly(size_t target_index, uint64_t row_number, Frame& frame) const {

@@ -7,7 +7,6 @@
 #include "execution/frame.h"
 #include "execution/operator_builder.h"
 #include "execution/row_buffer.h"
-#include "execution/row_queue.h"
 #include "execution/write/target_writer.h"
 #include "plan/statement.h"
 
@@ -40,11 +39,11 @@ class Modification {
   // Orders the targets so that a table precedes those that it references, except in a cycle.
   void MoveChildrenFirst();
   // Calls `visit` once for each row of each target, with its first source row in the slots. A
-  // DELETE finishes one target before the next. With `is_last_visit`, it frees `source_rows`.
-  Status VisitTargetRows(RowQueue& source_rows, bool is_last_visit, TargetRowVisitor visit) const;
+  // DELETE finishes one target before the next.
+  Status VisitTargetRows(RowBuffer& source_rows, TargetRowVisitor visit) const;
   // Returns the primary key of the row in the slots, or "" after an outer join without a match.
   std::string EncodeTargetKey(size_t target, Frame& frame, Row& scratch) const;
-  Status AssignAllRows(RowQueue& source_rows, AssignedRows* assigned_rows) const;
+  Status AssignAllRows(RowBuffer& source_rows, AssignedRows* assigned_rows) const;
   Status AssignEarly(size_t target_index, uint64_t row_number, Frame& frame) const;
 
   plan::Modify node_;

@@ -272,7 +272,7 @@ class CollectingAggregate : public Aggregate {
   bool skips_nulls_;
 };
 
-class DistinctAggregate final : public CollectingAggregate {
+class DistinctAggregate final : public CollectingAggregate, private DistinctAccumulator {
  public:
   DistinctAggregate(AggregateCall aggregate_call, std::unique_ptr<Accumulator> accumulator)
       : CollectingAggregate(std::move(aggregate_call), accumulator->result_type, true),
@@ -296,7 +296,37 @@ class DistinctAggregate final : public CollectingAggregate {
     return OkStatus();
   }
 
+  const DistinctAccumulator* GetDistinctAccumulator() const override { return this; }
+
  private:
+  Status VisitValues(const AggregateState& state, EvaluationContext& context,
+                     ValueVisitor visit) const override {
+    const bool converts = NeedsConversion(GetColumnType(0), accumulator_->conversion);
+    std::string key;
+    return VisitRows(state, [&](Row& row) -> Status {
+      key.clear();
+      for (size_t i = 0; i < row.size(); ++i)
+        AppendKeyPart(row[i], GetColumnType(i), SortOrder::kAscending, &key);
+      if (converts) {
+        ApplyConversion(GetColumnType(0), accumulator_->conversion, context, row.data());
+        TL_RETURN_IF_ERROR(context.TakeError());
+      }
+      if (converts && row[0].kind() == ValueKind::kDouble) {
+        key.clear();
+        AppendKeyPart(row[0], DataType::Double(), SortOrder::kAscending, &key);
+      }
+      return row[0].is_null() ? OkStatus() : visit(key, row[0]);
+    });
+  }
+
+  void AddValue(const Value& value, AggregateState& total) const override {
+    accumulator_->Accumulate(value, total);
+  }
+
+  StatusOr<Value> FinishTotal(const AggregateState& total) const override {
+    return accumulator_->Finish(total);
+  }
+
   std::unique_ptr<Accumulator> accumulator_;
 };
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/bytes.h"
 #include "base/status.h"
 #include "expression/expression.h"
@@ -53,6 +54,21 @@ struct AggregateState {
 // See Aggregate::TryAddInline().
 enum class InlineStep : uint8_t { kNone, kCountRow, kCountColumn, kSumColumn };
 
+// Computes a function such as COUNT(DISTINCT) for a caller that removes the duplicates itself.
+class DistinctAccumulator {
+ public:
+  using ValueVisitor = absl::FunctionRef<Status(std::string_view key, const Value& value)>;
+
+  virtual ~DistinctAccumulator() = default;
+
+  // Visits the values that `state` has collected. Duplicates have equal keys.
+  virtual Status VisitValues(const AggregateState& state, EvaluationContext& context,
+                             ValueVisitor visit) const = 0;
+  // `total` starts as a new state, and gets one value for each key.
+  virtual void AddValue(const Value& value, AggregateState& total) const = 0;
+  virtual StatusOr<Value> FinishTotal(const AggregateState& total) const = 0;
+};
+
 // A bound aggregate function. Immutable, so threads can share it. Every function, with or without
 // DISTINCT, can be split: leaves call Add() and ExportPartial(), and the aggregator calls
 // MergePartial() and Finalize().
@@ -86,6 +102,9 @@ class Aggregate {
   // Leaves `state` unchanged, so a window function can add more rows afterwards.
   virtual Status Finalize(const AggregateState& state, EvaluationContext& context,
                           Value* result) const = 0;
+
+  // Returns null unless the function collects distinct values and has a result of constant size.
+  virtual const DistinctAccumulator* GetDistinctAccumulator() const { return nullptr; }
 
  protected:
   Aggregate(AggregateCall call, DataType type) : call_(std::move(call)), type_(std::move(type)) {}

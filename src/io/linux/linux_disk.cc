@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
 #include <filesystem>
 
+#include "base/errors_spill.h"
 #include "io/linux/durable_writer.h"
 #include "io/linux/epoll_loop.h"
 #include "io/linux/file_descriptor.h"
@@ -21,6 +24,15 @@ namespace filesystem = std::filesystem;
 Status MakeFileError(const char* operation, const std::string& path) {
   const int error_number = errno;
   return MakeSystemError(error_number, fmt::format("cannot {} {}", operation, path));
+}
+
+bool IsOutOfSpace() { return errno == ENOSPC || errno == EDQUOT; }
+
+Status MakeTemporarySpaceError(const std::string& path, uint64_t reserved_size) {
+  return MakeError(errors::kTemporarySpaceFull,
+                   "The disk of {} has no space for the statement's temporary files, which must "
+                   "leave {} bytes free",
+                   path, reserved_size);
 }
 
 Status SyncDirectory(const std::string& path) {
@@ -110,7 +122,70 @@ class LinuxFile final : public File {
   std::string path_;
 };
 
+class LinuxTemporaryFile final : public TemporaryFile {
+ public:
+  LinuxTemporaryFile(FileDescriptor descriptor, std::string path, uint64_t reserved_size)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), reserved_size_(reserved_size) {}
+
+  Status Write(uint64_t offset, std::string_view data) override {
+    struct statvfs space {};
+    if (fstatvfs(descriptor_.get(), &space) != 0) return MakeFileError("stat", path_);
+    if (space.f_bavail * space.f_frsize < reserved_size_ + data.size()) {
+      return MakeTemporarySpaceError(path_, reserved_size_);
+    }
+    while (!data.empty()) {
+      const ssize_t result = pwrite(descriptor_.get(), data.data(), data.size(), offset);
+      if (result < 0) {
+        return IsOutOfSpace() ? MakeTemporarySpaceError(path_, reserved_size_)
+                              : MakeFileError("write", path_);
+      }
+      data.remove_prefix(result);
+      offset += result;
+    }
+    return OkStatus();
+  }
+
+  Status Read(uint64_t offset, std::span<char> buffer) override {
+    while (!buffer.empty()) {
+      const ssize_t result = pread(descriptor_.get(), buffer.data(), buffer.size(), offset);
+      if (result == 0) errno = EIO;
+      if (result <= 0) return MakeFileError("read", path_);
+      buffer = buffer.subspan(result);
+      offset += result;
+    }
+    return OkStatus();
+  }
+
+  bool TryRead(uint64_t offset, std::span<char> buffer) override {
+    const iovec part{buffer.data(), buffer.size()};
+    return preadv2(descriptor_.get(), &part, 1, offset, RWF_NOWAIT) == std::ssize(buffer);
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+  uint64_t reserved_size_;
+};
+
 }  // namespace
+
+void LinuxDisk::ConfigureTemporaryFiles(std::string directory, uint64_t reserved_size) {
+  temporary_directory_ = std::move(directory);
+  reserved_size_ = reserved_size;
+}
+
+// Not every file system has O_TMPFILE. A crash before the unlink leaves an empty file, which the
+// next call uses.
+StatusOr<std::unique_ptr<TemporaryFile>> LinuxDisk::CreateTemporaryFile() {
+  const std::string path = temporary_directory_ + "/spill";
+  const std::lock_guard lock(temporary_name_mutex_);
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_valid() || unlink(path.c_str()) != 0) {
+    return IsOutOfSpace() ? MakeTemporarySpaceError(path, reserved_size_)
+                          : MakeFileError("create", path);
+  }
+  return std::make_unique<LinuxTemporaryFile>(std::move(file), path, reserved_size_);
+}
 
 Status LinuxDisk::CheckDirectWrites(const std::string& directory) {
   const std::string path = directory + "/direct-write-check";

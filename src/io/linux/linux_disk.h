@@ -1,6 +1,9 @@
 #ifndef TWINLEAF_IO_LINUX_LINUX_DISK_H_
 #define TWINLEAF_IO_LINUX_LINUX_DISK_H_
 
+#include <cstdint>
+#include <mutex>
+
 #include "io/disk.h"
 
 namespace twinleaf::io {
@@ -17,6 +20,16 @@ class LinuxDisk final : public Disk {
   StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override;
   Status RenameFile(const std::string& old_path, const std::string& new_path) override;
   Status RemoveFile(const std::string& path) override;
+  StatusOr<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() override;
+
+  // Temporary files are created in `directory`, and leave `reserved_size` bytes of its disk free.
+  // Call it before any thread starts.
+  void ConfigureTemporaryFiles(std::string directory, uint64_t reserved_size);
+
+ private:
+  std::string temporary_directory_ = ".";
+  uint64_t reserved_size_ = 0;
+  std::mutex temporary_name_mutex_;
 };
 
 }  // namespace twinleaf::io

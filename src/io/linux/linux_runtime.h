@@ -32,6 +32,8 @@ class LinuxRuntime final : public Runtime, private Clock {
   // Joins all threads and drops the pending tasks. Must not be called from a loop or a worker.
   void Stop();
 
+  LinuxDisk& disk() { return disk_; }
+
  private:
   struct LoopThread;
 

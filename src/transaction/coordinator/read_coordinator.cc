@@ -44,13 +44,16 @@ bool IsWide(const access::Program& program, size_t target_count) {
 
 // Divides the targets of each request of a scan among the scan loops of its shard. The requests of
 // one link stay adjacent and in order, so the concatenation of their streams keeps its order.
-void SplitRequests(List<Request>& requests) {
+// With `splits_all`, each target gets a request of its own.
+void SplitRequests(List<Request>& requests, bool splits_all) {
   const size_t max_part_count = std::max<size_t>(kMaxSplitStreamCount / requests.size(), 1);
   List<Request> parts;
   for (const Request& request : requests) {
     const std::span<const uint32_t> indexes(request.target_indexes);
-    const size_t part_count = std::clamp<size_t>(request.link->scan_parallelism, 1,
-                                                 std::min(max_part_count, indexes.size()));
+    const size_t part_count = splits_all
+                                  ? indexes.size()
+                                  : std::clamp<size_t>(request.link->scan_parallelism, 1,
+                                                       std::min(max_part_count, indexes.size()));
     for (size_t i = 0; i < part_count; ++i) {
       parts.push_back({.link = request.link,
                        .target_indexes = {indexes.begin() + i * indexes.size() / part_count,
@@ -78,6 +81,18 @@ bool IsLarge(const Invocation& invocation) {
 
 // The window, and the chunk that is being read. Large rows account for themselves.
 size_t GetStreamSize(uint32_t chunk_window) { return chunk_window * kChunkUnit * 3 / 2; }
+
+// Returns whether the aggregator and the leaves have room for one stream for each target.
+bool CanStreamEachTarget(const List<Request>& requests, size_t target_count) {
+  constexpr size_t kMaxStreamsPerLink = 16;
+  return target_count <= kMaxSplitStreamCount &&
+         StreamReservation::GetTotalSize() +
+                 target_count * GetStreamSize(ChooseChunkWindow(target_count)) <=
+             GetMemoryBudget() / kWideWindowDivisor &&
+         std::ranges::all_of(requests, [](const Request& request) {
+           return request.target_indexes.size() <= kMaxStreamsPerLink;
+         });
+}
 
 // Returns the memory of the replies so far: the windows of the streams that go on, and the outputs
 // of the others unless they are short.
@@ -292,9 +307,13 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
   const bool is_scan = invocation.program.kind == access::Program::Kind::kScan;
   // Only one call sees one present state, so several need a snapshot or a timestamp.
   const bool can_split = IsSnapshotPinned() || read_timestamp_ != 0;
-  if (is_scan && can_split && !invocation.targets.empty() && !invocation.program.has_long_output &&
-      !IsLarge(invocation)) {
-    SplitRequests(batch.requests());
+  if (is_scan && can_split && !invocation.targets.empty() && !IsLarge(invocation)) {
+    // A short result is cheaper to sort than to fetch with many requests.
+    const bool splits_all = invocation.program.prefers_single_partitions &&
+                            !router_->scan_admission().HasShortResult(invocation.program.id) &&
+                            CanStreamEachTarget(batch.requests(), invocation.targets.size());
+    if (splits_all || !invocation.program.has_long_output)
+      SplitRequests(batch.requests(), splits_all);
   }
   Read message;
   message.read_timestamp = read_timestamp_;

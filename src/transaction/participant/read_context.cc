@@ -98,7 +98,7 @@ Status StreamingRun::CountRows(size_t row_count) {
 
 Status StreamingRun::WaitForOutcome(WriteSet& write_set) {
   // The snapshot keeps `write_set` until the shard has heard of the run's end, which is later.
-  shard_loop_->Post(
+  shard_environment_.loop->Post(
       [&write_set, signals = signals_] { write_set.AddWaiter([signals] { signals->WakeRun(); }); });
   if (!WaitUntil(signals_->scan_loop, signals_->event, kOutcomeTimeout,
                  [&] { return write_set.IsFinal() || signals_->is_cancelled; })) {

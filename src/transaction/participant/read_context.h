@@ -113,6 +113,8 @@ class BoundedRun final : public ReadContext {
   Status FlushOutputIfFull() override;
   Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
 
+  StatusOr<const io::Environment*> GetSpillEnvironment() override { return ExceedBudget(); }
+
   bool has_exceeded_budget() const { return has_exceeded_budget_; }
   // The write set whose outcome the run needed, or null.
   WriteSet* blocker() const { return blocker_; }
@@ -160,7 +162,7 @@ class StreamingRun final : public ReadContext {
       : ReadContext(call, output),
         chunk_size_(signals->window_size / signals->GetFullCredit()),
         full_credit_(signals->GetFullCredit()),
-        shard_loop_(shard_environment.loop),
+        shard_environment_(shard_environment),
         clock_(*shard_environment.clock),
         shard_load_(*shard_load),
         signals_(std::move(signals)),
@@ -170,6 +172,9 @@ class StreamingRun final : public ReadContext {
   Status WaitForOutcome(WriteSet& write_set) override;
   Status FlushOutputIfFull() override;
   Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
+
+  // Spill files use only its disk and its workers, which are thread-safe.
+  StatusOr<const io::Environment*> GetSpillEnvironment() override { return &shard_environment_; }
 
  private:
   bool TryReserveValue(size_t size) override;
@@ -181,7 +186,7 @@ class StreamingRun final : public ReadContext {
 
   size_t chunk_size_;
   uint32_t full_credit_;
-  io::EventLoop* shard_loop_;
+  const io::Environment& shard_environment_;
   const io::Clock& clock_;
   const LoadMonitor& shard_load_;
   ScanPacer pacer_{clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration()};

@@ -49,6 +49,8 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   Status CountComputedRows(size_t row_count) override;
   Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
 
+  StatusOr<const io::Environment*> GetSpillEnvironment() override { return &shard_.environment; }
+
   PartitionId GetPartitionId() const override { return partition_.id(); }
   StatusOr<bool> Get(std::string_view key, std::string* value) override;
   void AnnounceKeys(std::span<const std::string_view> keys) override {

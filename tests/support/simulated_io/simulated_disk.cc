@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/errors_spill.h"
 
 namespace twinleaf::simulated_io {
 namespace {
@@ -36,6 +37,43 @@ std::string GetParentPath(const std::string& path) {
 }
 
 }  // namespace
+
+class SimulatedDisk::SimulatedTemporaryFile final : public io::TemporaryFile {
+ public:
+  explicit SimulatedTemporaryFile(SimulatedDisk* disk)
+      : disk_(disk), token_(disk->temporary_file_token_) {}
+
+  Status Write(uint64_t offset, std::string_view data) override {
+    if (disk_->fault_ == Fault::kFull || disk_->is_nearly_full_) {
+      return MakeError(errors::kTemporarySpaceFull, "the simulated disk is full");
+    }
+    contents_.resize(std::max(contents_.size(), offset + data.size()));
+    contents_.replace(offset, data.size(), data);
+    return OkStatus();
+  }
+
+  Status Read(uint64_t offset, std::span<char> buffer) override {
+    TL_CHECK(contents_.copy(buffer.data(), buffer.size(), offset) == buffer.size());
+    return OkStatus();
+  }
+
+  bool TryRead(uint64_t offset, std::span<char> buffer) override {
+    return ++read_count_ % kCacheMissPeriod != 0 && Read(offset, buffer).ok();
+  }
+
+ private:
+  static constexpr uint64_t kCacheMissPeriod = 5;
+
+  SimulatedDisk* disk_;
+  std::shared_ptr<int> token_;
+  std::string contents_;
+  uint64_t read_count_ = 0;
+};
+
+StatusOr<std::unique_ptr<io::TemporaryFile>> SimulatedDisk::CreateTemporaryFile() {
+  ++created_temporary_file_count_;
+  return std::make_unique<SimulatedTemporaryFile>(this);
+}
 
 class SimulatedDisk::SimulatedFile final : public io::File {
  public:

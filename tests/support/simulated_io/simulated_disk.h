@@ -36,6 +36,11 @@ class SimulatedDisk final : public io::Disk {
   StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override;
   Status RenameFile(const std::string& old_path, const std::string& new_path) override;
   Status RemoveFile(const std::string& path) override;
+  StatusOr<std::unique_ptr<io::TemporaryFile>> CreateTemporaryFile() override;
+
+  // Return the temporary files that exist, and those that were ever created.
+  size_t CountTemporaryFiles() const { return temporary_file_token_.use_count() - 1; }
+  size_t created_temporary_file_count() const { return created_temporary_file_count_; }
 
   // Leaves each block that was not synced old, new or garbled, at random.
   void LosePower();
@@ -83,6 +88,7 @@ class SimulatedDisk final : public io::Disk {
 
  private:
   class SimulatedFile;
+  class SimulatedTemporaryFile;
   struct Inode {
     Contents current;
     Contents durable;
@@ -101,6 +107,8 @@ class SimulatedDisk final : public io::Disk {
   bool is_ingestion_blocked_ = false;
   Status compaction_error_;
   bool is_sync_ignored_ = false;
+  std::shared_ptr<int> temporary_file_token_ = std::make_shared<int>();
+  size_t created_temporary_file_count_ = 0;
 };
 
 }  // namespace twinleaf::simulated_io

@@ -1,10 +1,10 @@
-#ifndef TWINLEAF_EXECUTION_OPERATORS_KEY_PREFIX_H_
-#define TWINLEAF_EXECUTION_OPERATORS_KEY_PREFIX_H_
+#ifndef TWINLEAF_SPILL_KEY_PREFIX_H_
+#define TWINLEAF_SPILL_KEY_PREFIX_H_
 
 #include <cstdint>
 #include <string_view>
 
-namespace twinleaf::execution {
+namespace twinleaf::spill {
 
 // Returns the first bytes of `key` as a number. If the numbers of two keys differ, they have the
 // order of the keys, so a sort seldom needs the keys themselves.
@@ -14,6 +14,6 @@ inline uint64_t LoadKeyPrefix(std::string_view key) {
   return __builtin_bswap64(bytes);
 }
 
-}  // namespace twinleaf::execution
+}  // namespace twinleaf::spill
 
-#endif  // TWINLEAF_EXECUTION_OPERATORS_KEY_PREFIX_H_
+#endif  // TWINLEAF_SPILL_KEY_PREFIX_H_

@@ -1,0 +1,1 @@
+twinleaf_add_library(spill twinleaf_base twinleaf_io)
