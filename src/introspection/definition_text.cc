@@ -9,6 +9,7 @@
 #include "catalog/timestamp_default.h"
 #include "ddl/definitions/table_editor.h"
 #include "sql/formatter.h"
+#include "sql/lexer.h"
 #include "sql/parser.h"
 #include "types/format.h"
 
@@ -36,6 +37,11 @@ std::string FormatColumnNames(const Table& table, const std::vector<uint32_t>& p
 
 std::string FormatComment(std::string_view prefix, const std::string& comment) {
   return comment.empty() ? "" : fmt::format("{}{}", prefix, QuoteString(comment));
+}
+
+// Returns a comment that only Twinleaf executes, so that dumps also load into MySQL.
+std::string HideFromMysql(std::string_view clause) {
+  return fmt::format("/*!{} {} */", sql::kTwinleafCommentVersion, clause);
 }
 
 bool IsCollationPrinted(const CollationInfo& collation) {
@@ -73,10 +79,10 @@ std::string FormatIndex(const Table& table, const Index& index) {
   }
   const bool is_declared_global = index.is_global && !table.RequiresGlobalIndex(index);
   const std::string head =
-      IsPrimaryKey(index)
-          ? "PRIMARY KEY"
-          : fmt::format("{}{}KEY {}", index.is_unique ? "UNIQUE " : "",
-                        is_declared_global ? "GLOBAL " : "", QuoteIdentifier(index.name));
+      IsPrimaryKey(index) ? "PRIMARY KEY"
+                          : fmt::format("{}{}KEY {}", index.is_unique ? "UNIQUE " : "",
+                                        is_declared_global ? HideFromMysql("GLOBAL") + " " : "",
+                                        QuoteIdentifier(index.name));
   return fmt::format("{} ({}){}", head, fmt::join(parts, ","),
                      FormatComment(" COMMENT ", index.comment));
 }
@@ -95,24 +101,32 @@ std::string FormatForeignKey(const Table& table, const catalog::ForeignKey& key)
   return text;
 }
 
-std::vector<std::string> FormatConstraints(const Table& table) {
-  std::vector<std::string> lines;
-  for (const catalog::ForeignKey& key : table.foreign_keys) {
-    if (key.state == catalog::SchemaState::kPublic) lines.push_back(FormatForeignKey(table, key));
-  }
-  std::ranges::sort(lines);
-  const auto foreign_key_count = std::ssize(lines);
-  for (const catalog::CheckConstraint& check : table.checks) {
-    if (check.state != catalog::SchemaState::kPublic) continue;
-    lines.push_back(fmt::format("CONSTRAINT {} CHECK ({}){}", QuoteIdentifier(check.name),
-                                check.expression,
-                                check.is_enforced ? "" : " /*!80016 NOT ENFORCED */"));
-  }
-  std::sort(lines.begin() + foreign_key_count, lines.end());
-  return lines;
-}
-
 }  // namespace
+
+std::vector<TableElement> ListTableElements(const Table& table) {
+  std::vector<TableElement> elements;
+  for (const Index* index : ListIndexes(table)) {
+    elements.push_back({FormatIndex(table, *index), IsPrimaryKey(*index)
+                                                        ? "PRIMARY KEY"
+                                                        : "KEY " + QuoteIdentifier(index->name)});
+  }
+  const auto add_constraints = [&](const auto& constraints, const char* keyword, auto format) {
+    const auto first_index = std::ssize(elements);
+    for (const auto& constraint : constraints) {
+      if (constraint.state != catalog::SchemaState::kPublic) continue;
+      elements.push_back({format(constraint), keyword + QuoteIdentifier(constraint.name), true});
+    }
+    std::ranges::sort(elements.begin() + first_index, elements.end(), {},
+                      &TableElement::definition);
+  };
+  add_constraints(table.foreign_keys, "FOREIGN KEY ",
+                  [&](const catalog::ForeignKey& key) { return FormatForeignKey(table, key); });
+  add_constraints(table.checks, "CHECK ", [](const catalog::CheckConstraint& check) {
+    return fmt::format("CONSTRAINT {} CHECK ({}){}", QuoteIdentifier(check.name), check.expression,
+                       check.is_enforced ? "" : " /*!80016 NOT ENFORCED */");
+  });
+  return elements;
+}
 
 DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone) {
   using Kind = DefaultDescription::Kind;
@@ -209,14 +223,9 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
   for (const Column& column : table.columns) {
     if (!column.is_hidden) lines.push_back(FormatColumn(table, column, time_zone));
   }
-  for (const Index* index : ListIndexes(table)) lines.push_back(FormatIndex(table, *index));
-  if (table.has_explicit_shard_key) {
-    lines.push_back("SHARD KEY " + FormatColumnNames(table, table.shard_key, ","));
-  }
-  std::ranges::move(FormatConstraints(table), std::back_inserter(lines));
+  for (const TableElement& element : ListTableElements(table)) lines.push_back(element.definition);
 
-  std::string text = fmt::format("CREATE {}TABLE {} (\n  {}\n) ENGINE=InnoDB",
-                                 table.is_reference ? "REFERENCE " : "",
+  std::string text = fmt::format("CREATE TABLE {} (\n  {}\n) ENGINE=InnoDB",
                                  QuoteIdentifier(table.name), fmt::join(lines, ",\n  "));
   if (table.auto_increment_start > 1 && table.FindAutoIncrementColumn().has_value()) {
     text += fmt::format(" AUTO_INCREMENT={}", table.auto_increment_start);
@@ -224,7 +233,11 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
   const CollationInfo& collation = GetNamedCollation(table.collation);
   text += fmt::format(" DEFAULT CHARSET={}", collation.character_set_name);
   if (IsCollationPrinted(collation)) text += fmt::format(" COLLATE={}", collation.name);
-  return text + FormatComment(" COMMENT=", table.comment);
+  text += FormatComment(" COMMENT=", table.comment);
+  if (table.has_explicit_shard_key) {
+    text += " " + HideFromMysql("SHARD KEY " + FormatColumnNames(table, table.shard_key, ","));
+  }
+  return table.is_reference ? text + " " + HideFromMysql("REFERENCE") : text;
 }
 
 std::string FormatCreateView(const catalog::View& view) {

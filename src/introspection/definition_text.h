@@ -37,6 +37,14 @@ const CollationInfo& GetNamedCollation(std::string_view name);
 // Returns the user name and host of the creator of `view`, or of root if it has none.
 std::pair<std::string, std::string> GetDefiner(const catalog::View& view);
 
+// An index or a constraint.
+struct TableElement {
+  std::string definition;  // As in CREATE TABLE.
+  std::string reference;   // What follows DROP in ALTER TABLE.
+  bool is_constraint = false;
+};
+std::vector<TableElement> ListTableElements(const catalog::Table& table);
+
 std::string FormatCreateDatabase(const catalog::Database& database, bool if_not_exists);
 std::string FormatColumn(const catalog::Table& table, const catalog::Column& column,
                          TimeZone time_zone);

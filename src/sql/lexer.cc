@@ -137,7 +137,7 @@ bool Lexer::SkipComment() {
     if (digit_count < 5) digit_count = 0;
     uint32_t version = 0;
     std::from_chars(position_ + 3, position_ + 3 + digit_count, version);
-    if (version <= kMysqlVersion) {
+    if (version <= kMysqlVersion || version == kTwinleafCommentVersion) {
       is_in_versioned_comment_ = true;
       position_ += 3 + digit_count;
       return true;

@@ -10,6 +10,9 @@
 
 namespace twinleaf::sql {
 
+// A comment with this version holds syntax of Twinleaf. No release of MySQL or MariaDB executes it.
+inline constexpr uint32_t kTwinleafCommentVersion = 999990;
+
 // Bounds the memory of a syntax tree, which takes about 150 bytes a token.
 inline constexpr size_t kMaxTokenCount = 4'000'000;
 

@@ -222,6 +222,12 @@ CharacterSetOptions ReadDatabaseOptions(TokenStream& tokens) {
 }
 
 // Starts after TABLE.
+bool AcceptShardKey(TokenStream& tokens, CreateTable& create) {
+  if (!create.shard_key.empty() || !tokens.Accept("SHARD KEY")) return false;
+  create.shard_key = ReadParenthesizedList(tokens, ReadIdentifier);
+  return true;
+}
+
 CreateTable ReadCreateTable(TokenStream& tokens, bool is_reference) {
   CreateTable create{.if_not_exists = tokens.Accept("IF NOT EXISTS"), .is_reference = is_reference};
   create.table = ReadTableName(tokens);
@@ -235,9 +241,8 @@ CreateTable ReadCreateTable(TokenStream& tokens, bool is_reference) {
   const bool has_elements = !IsQueryAt(tokens, 0) && tokens.Accept("(");
   if (has_elements) {
     do {
-      if (create.shard_key.empty() && tokens.Accept("SHARD KEY")) {
-        create.shard_key = ReadParenthesizedList(tokens, ReadIdentifier);
-      } else if (IsConstraint(tokens)) {
+      if (AcceptShardKey(tokens, create)) continue;
+      if (IsConstraint(tokens)) {
         ReadConstraint(tokens, create.elements);
       } else {
         create.elements.columns.push_back(ReadColumnDefinition(tokens, create.elements));
@@ -246,6 +251,8 @@ CreateTable ReadCreateTable(TokenStream& tokens, bool is_reference) {
     tokens.Expect(")");
   }
   while (AcceptTableOption(tokens, create.options)) tokens.Accept(",");
+  AcceptShardKey(tokens, create);
+  create.is_reference |= tokens.Accept("REFERENCE");
   tokens.RefuseAny({"IGNORE", "REPLACE"}, "CREATE TABLE ... SELECT with ");
   if (tokens.Accept("AS") || IsQueryAt(tokens, 0)) {
     create.query = ReadQuery(tokens);

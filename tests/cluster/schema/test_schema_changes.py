@@ -245,7 +245,7 @@ def test_sharding_clauses_survive_show_create_table(connection):
     ):
         query(connection, statement)
         definition = query(connection, "SHOW CREATE TABLE t")[0][1]
-        for clause in ("GLOBAL KEY", "SHARD KEY", "REFERENCE"):
+        for clause in ("GLOBAL", "SHARD KEY", "REFERENCE"):
             assert (clause in definition) == (clause in statement)
         query(connection, "DROP TABLE t")
         query(connection, definition)
