@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.harness import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, query
+from tests.cluster.s3_server import MINIO, S3Server
 from tests.differential.reference import MYSQLD, run_mysql
 
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
@@ -25,7 +26,7 @@ def pytest_configure():
         return
     if os.geteuid() != 0:
         raise pytest.UsageError("CI is set, so the fault tests must run, and they need root")
-    for program in (MYSQLD, REPOSITORY_DIRECTORY / "build/tools/bin/mysql"):
+    for program in (MINIO, MYSQLD, REPOSITORY_DIRECTORY / "build/tools/bin/mysql"):
         if not program.exists():
             raise pytest.UsageError(f"CI is set, but {program} is missing; .ci/run installs it")
 
@@ -62,6 +63,17 @@ def mysql_port():
         pytest.skip(f"needs MySQL 8.4 at {MYSQLD}")
     with run_mysql(FIRST_PORT + 899):
         yield FIRST_PORT + 899
+
+
+@pytest.fixture
+def s3_server(tmp_path, monkeypatch):
+    """A MinIO server, which the nodes that the test starts afterwards use."""
+    if not MINIO.exists():
+        pytest.skip(f"needs MinIO at {MINIO}")
+    with S3Server(tmp_path, FIRST_PORT + 890) as server:
+        for name, value in server.node_environment.items():
+            monkeypatch.setenv(name, value)
+        yield server
 
 
 @pytest.fixture

@@ -10,6 +10,7 @@
 
 #include "access/data_session.h"
 #include "aggregator/statistics.h"
+#include "archive/storage_options.h"
 #include "base/status.h"
 #include "io/environment.h"
 #include "io/tls_stream.h"
@@ -23,8 +24,7 @@ struct ServerOptions {
   std::string listen_address;
   // The cluster secret, or "" if there is none. It encrypts the stored password verifiers.
   std::string cluster_secret;
-  // Holds the backups. If it is empty, BACKUP and RESTORE are refused.
-  std::string backup_directory;
+  archive::StorageOptions storage;
   // Offers TLS to clients if it is not null. It must outlive the server.
   io::TlsContext* tls_context = nullptr;
   // Refuses logins without TLS.

@@ -24,7 +24,7 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
       copy_checker_(resources.environment, resources.transport, resources.control_client),
       load_stages_(resources.environment, resources.transport, resources.control_client),
       schema_service_({resources.environment, resources.data_client, resources.control_client,
-                       &server->sequences, server->options.backup_directory, resources.transport,
+                       &server->sequences, server->options.storage, resources.transport,
                        &load_stages_, [this] { return GetMetadata()->catalog; },
                        [this] {
                          locking::ResourceSet all_resources;

@@ -42,6 +42,7 @@ enum class StoredFormat : uint8_t {
   kMapCounter,
   kKeyChangeRecord,
   kMoveRecord,
+  kLogArchive,
 };
 
 struct FormatChange {
@@ -69,6 +70,7 @@ inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kMapCounter, 1, cluster_version::kBaseline},
     {StoredFormat::kKeyChangeRecord, 1, cluster_version::kBaseline},
     {StoredFormat::kMoveRecord, 1, cluster_version::kBaseline},
+    {StoredFormat::kLogArchive, 1, cluster_version::kBaseline},
 };
 
 // Returns the version of `format` that a node writes while `active_version` is active.

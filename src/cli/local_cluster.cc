@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <numeric>
@@ -215,6 +216,10 @@ std::vector<std::string> LocalCluster::GetArguments(uint32_t index) const {
     arguments.push_back("--mysql-listen=" + GetLoopbackAddress(layout_.base_port + index));
   } else if (index >= layout_.aggregator_count + layout_.leaf_count) {
     arguments.emplace_back("--spare");
+  }
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+  if (!is_aggregator && std::getenv("TWINLEAF_BACKUP_DIR") == nullptr) {
+    arguments.push_back("--backup-dir=" + GetProcess(0).data_directory() + "/backups");
   }
   return arguments;
 }

@@ -82,6 +82,27 @@ void AddInitCommand(CLI::App& app, Invocation& invocation) {
                       "Without it, root has no password and logs in only from loopback");
 }
 
+void AddStorageOptions(CLI::App& command, NodeOptions& options) {
+  command
+      .add_option("--backup-dir", options.server.storage.directory,
+                  "Holds backups and log archives (default: backups in --data-dir)")
+      ->envname("TWINLEAF_BACKUP_DIR");
+  CLI::Option* credentials = command
+                                 .add_option("--s3-credentials-file", options.s3_credentials_file,
+                                             "Holds ACCESS_KEY_ID:SECRET_ACCESS_KEY")
+                                 ->envname("TWINLEAF_S3_CREDENTIALS_FILE");
+  command.add_option("--s3-endpoint", options.s3.endpoint, "The URL that serves s3:// locations")
+      ->envname("TWINLEAF_S3_ENDPOINT")
+      ->needs(credentials);
+  command.add_option("--s3-region", options.s3.region, "For the signatures of requests")
+      ->envname("TWINLEAF_S3_REGION")
+      ->capture_default_str();
+  command
+      .add_option("--s3-ca-file", options.s3.ca_file,
+                  "PEM certificates that verify the endpoint (default: those of the system)")
+      ->envname("TWINLEAF_S3_CA_FILE");
+}
+
 CLI::App* AddNodeCommand(CLI::App& app, Invocation& invocation, topology::Node::Role role) {
   const bool is_leaf = role == topology::Node::LEAF;
   NodeOptions& options = is_leaf ? invocation.leaf : invocation.aggregator;
@@ -112,6 +133,7 @@ CLI::App* AddNodeCommand(CLI::App& app, Invocation& invocation, topology::Node::
   AddWitnessLogLimitOption(*command, options.witness_log_limit);
   command->add_option("--secret-file", options.secret_file,
                       "The cluster secret, which authenticates and encrypts node-to-node traffic");
+  AddStorageOptions(*command, options);
   command->add_option("--http-listen", control.http_address, "HOST:PORT for monitoring");
   command->add_flag("--json-log", invocation.logs_json, "Log one JSON object per line");
   return command;
@@ -120,7 +142,6 @@ CLI::App* AddNodeCommand(CLI::App& app, Invocation& invocation, topology::Node::
 void AddServerOptions(CLI::App& command, NodeOptions& options) {
   aggregator::ServerOptions& server = options.server;
   command.add_option("--mysql-listen", server.listen_address, "HOST:PORT for clients")->required();
-  command.add_option("--backup-dir", server.backup_directory, "Default: backups in --data-dir");
   CLI::Option* certificate = command.add_option("--tls-certificate", options.tls_certificate_file,
                                                 "A PEM certificate chain; offers TLS to clients");
   certificate->needs(command.add_option("--tls-key", options.tls_key_file, "Its PEM private key")
@@ -158,7 +179,7 @@ void AddNodeCommands(CLI::App& app, Invocation& invocation) {
   leaf->add_flag("--spare", invocation.leaf.control.is_spare,
                  "Join as a spare instead of as a member");
   leaf->add_option("--log-retention-hours", invocation.leaf.log_retention_hours,
-                   "How long old log records stay readable for FORCE (default: 24)")
+                   "How long old log records stay readable for FORCE and the archive (default: 24)")
       ->check(CLI::Range(0U, kMaxLogRetentionHours));
   leaf->add_option("--log-retention-size", invocation.leaf.log_retention_size,
                    "Their disk space (default: the memory limit, and at most 1GiB per thread)")

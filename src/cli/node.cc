@@ -15,6 +15,7 @@
 #include <optional>
 #include <utility>
 
+#include "archive/s3_disk.h"
 #include "base/errors.h"
 #include "base/text_file.h"
 #include "catalog/catalog_memory.h"
@@ -166,6 +167,7 @@ class Process {
     ApplyDefaults();
 
     TL_RETURN_IF_ERROR(LoadSecret());
+    TL_RETURN_IF_ERROR(OpenS3Disk());
     const io::Environment environment = runtime_.CreateLoop("control", Priority::kNormal);
     TL_RETURN_IF_ERROR(LockDataDirectory(*environment.disk));
     TL_RETURN_IF_ERROR(io::LinuxDisk::CheckDirectWrites(options_.control.data_directory));
@@ -189,9 +191,10 @@ class Process {
                   MakeWitnessOptions(options_));
     TL_RETURN_IF_ERROR(is_leaf() ? OpenLeaf() : OpenAggregator());
     if (options_.control.http_address.empty()) return OkStatus();
-    TL_ASSIGN_OR_RETURN(http_server_,
-                        monitoring::HttpServer::Start(options_.control.http_address,
-                                                      {environment, control, node_->server()}));
+    TL_ASSIGN_OR_RETURN(
+        http_server_, monitoring::HttpServer::Start(
+                          options_.control.http_address,
+                          {environment, control, node_->server(), node_->ListArchiveStatistics()}));
     return OkStatus();
   }
 
@@ -249,8 +252,8 @@ class Process {
     }
     control.read_resource_usage = &io::ReadResourceUsage;
     control.mysql_address = options_.server.listen_address;
-    if (options_.server.backup_directory.empty()) {
-      options_.server.backup_directory = control.data_directory + "/backups";
+    if (options_.server.storage.directory.empty()) {
+      options_.server.storage.directory = control.data_directory + "/backups";
     }
   }
 
@@ -265,6 +268,14 @@ class Process {
     if (secret.empty()) return OkStatus();
     TL_ASSIGN_OR_RETURN(node_tls_, io::TlsContext::CreateWithSharedSecret(secret));
     options_.control.tls_context = node_tls_.get();
+    return OkStatus();
+  }
+
+  Status OpenS3Disk() {
+    archive::S3Options s3 = options_.s3;
+    if (s3.endpoint.empty()) return OkStatus();
+    TL_ASSIGN_OR_RETURN(s3.credentials, ReadCredentialFile(options_.s3_credentials_file, 1));
+    TL_ASSIGN_OR_RETURN(options_.server.storage.s3_disk, archive::OpenS3Disk(std::move(s3)));
     return OkStatus();
   }
 
@@ -289,6 +300,7 @@ class Process {
     if (const std::optional<uint64_t> size = options_.log_retention_size) {
       shard_options.replication.log_retention_size = *size / shard_count;
     }
+    shard_options.archive_storage = options_.server.storage;
     return node_->OpenLeaf(std::move(shard_options));
   }
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "aggregator/aggregator_server.h"
+#include "archive/s3_client.h"
 #include "base/status.h"
 #include "membership/control_agent.h"
 #include "replication/witness/witness_options.h"
@@ -34,6 +35,8 @@ struct NodeOptions {
   // Of a leaf. See replication::Options, which has the defaults.
   std::optional<uint32_t> log_retention_hours;
   std::optional<uint64_t> log_retention_size;
+  archive::S3Options s3;  // Without the credentials.
+  std::string s3_credentials_file;
   std::string secret_file;
   // How long an aggregator serves as usual after SIGTERM has failed its readiness check.
   uint32_t drain_delay_seconds = 10;

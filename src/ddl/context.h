@@ -3,10 +3,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "access/data_session.h"
+#include "archive/storage_options.h"
 #include "base/status.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/sequences/sequence_cache.h"
@@ -26,8 +28,7 @@ struct Resources {
   access::DataClient* data_client = nullptr;
   topology::ControlClient* control_client = nullptr;
   execution::SequenceCache* sequences = nullptr;
-  // Holds one subdirectory for each backup. If it is empty, BACKUP and RESTORE are refused.
-  std::string backup_directory;
+  archive::StorageOptions storage;
   rpc::Transport* transport = nullptr;
   LoadStageClient* load_stages = nullptr;
   // Optional. Returns the catalog of the current map, so that it is not decoded once more.
@@ -67,6 +68,8 @@ struct SessionContext {
   // Optional. Polled while the statement waits. An error cancels the change if it can still be
   // rolled back, and then becomes the statement's result.
   std::function<Status()> check_interrupt;
+  // The catalog entries that BACKUP ... WITH ACCOUNTS stores.
+  std::map<std::string, std::string> account_entries;
 };
 
 struct StatementResult {
@@ -74,6 +77,8 @@ struct StatementResult {
   // For SHOW WARNINGS, such as error 1050 of CREATE TABLE IF NOT EXISTS.
   std::vector<Status> notes;
   std::vector<Status> warnings;
+  // The catalog entries that RESTORE ... WITH ACCOUNTS has read.
+  std::map<std::string, std::string> account_entries;
 };
 
 }  // namespace twinleaf::ddl

@@ -50,7 +50,7 @@ bool IsUnfinishedTableName(std::string_view name) {
   const std::string_view digits = name.substr(name.rfind('_') + 1);
   uint64_t random_id = 0;
   std::from_chars(digits.data(), digits.data() + digits.size(), random_id, 16);
-  return name == MakeUnfinishedTableName(random_id);
+  return IsInternalName(name) || name == MakeUnfinishedTableName(random_id);
 }
 
 }  // namespace twinleaf::ddl

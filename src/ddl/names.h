@@ -25,6 +25,7 @@ inline bool IsInternalName(std::string_view name) { return name.ends_with(' '); 
 
 // The name under which CREATE TABLE ... SELECT fills its table.
 std::string MakeUnfinishedTableName(uint64_t random_id);
+// Also holds for the internal name under which RESTORE TABLE fills its table.
 bool IsUnfinishedTableName(std::string_view name);
 
 }  // namespace twinleaf::ddl

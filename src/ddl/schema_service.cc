@@ -229,7 +229,7 @@ StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& sta
   const absl::Cleanup detach = [&] { run->is_detached = true; };
   backup_fibers_.Start([this, run, statement, files] {
     const auto run_job = statement.is_restore ? RestoreDatabase : BackUpDatabase;
-    run->result = run_job(statement.database, files, run->job, *task_service_);
+    run->result = run_job(statement, files, run->job, *task_service_);
     if (!run->is_detached) run->event.Notify();
   });
   io::Timer timer(resources_.environment.loop);

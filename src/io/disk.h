@@ -73,6 +73,7 @@ class Disk {
 
   // Replaces `new_path` atomically if it exists.
   virtual Status RenameFile(const std::string& old_path, const std::string& new_path) = 0;
+  // Also removes an empty directory.
   virtual Status RemoveFile(const std::string& path) = 0;
   virtual StatusOr<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() = 0;
 };

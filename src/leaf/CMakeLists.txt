@@ -1,1 +1,1 @@
-twinleaf_add_library(leaf twinleaf_transaction)
+twinleaf_add_library(leaf twinleaf_archive twinleaf_transaction)

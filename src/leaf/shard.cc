@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "archive/archiver.h"
 #include "leaf/load_stage_service.h"
 #include "replication/open_replicated_log.h"
 #include "transaction/participant/engine.h"
@@ -16,7 +17,9 @@ class ReplicatedShard final : public Shard {
         log_(std::move(log)),
         engine_({options.environment, options.scan_environments, options.transport, options.control,
                  options.store, log_.get(), options.program_loader, options.field_codec},
-                options.engine) {}
+                options.engine),
+        archiver_({options.environment, options.transport->GetLocalEndpoint().shard,
+                   options.control, log_.get(), options.archive_storage, &archive_statistics_}) {}
 
   void NotifyWhenIdle(Task callback) override {
     loop_->Post([this, callback = std::move(callback)]() mutable {
@@ -24,10 +27,14 @@ class ReplicatedShard final : public Shard {
     });
   }
 
+  const archive::Statistics& GetArchiveStatistics() const override { return archive_statistics_; }
+
  private:
   io::EventLoop* loop_;
   std::unique_ptr<replication::ReplicatedLog> log_;
   transaction::Engine engine_;
+  archive::Statistics archive_statistics_;
+  archive::Archiver archiver_;
 };
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "access/program.h"
+#include "archive/statistics.h"
+#include "archive/storage_options.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "io/environment.h"
@@ -36,6 +38,7 @@ class Shard {
     access::FieldCodec field_codec;
     replication::Options replication;
     transaction::EngineOptions engine;
+    archive::StorageOptions archive_storage;
   };
 
   // Recovers the log. Blocks, so call it before the runtime starts. Destroy the shard after the
@@ -48,6 +51,8 @@ class Shard {
   // timeout. They outlive the hand-over of their partitions, so a graceful stop waits for this.
   // Thread-safe.
   virtual void NotifyWhenIdle(Task callback) = 0;
+
+  virtual const archive::Statistics& GetArchiveStatistics() const = 0;
 };
 
 }  // namespace twinleaf::leaf

@@ -260,6 +260,7 @@ class ThreadedHttpServer final : public HttpServer {
     if (!map) return Refuse(response, "the control loop does not respond");
     MetricSet metrics;
     metrics.AddNodeMetrics(**map);
+    if (!sources_.archivers.empty()) metrics.AddArchiveMetrics(sources_.archivers);
     if (sources_.aggregator != nullptr) {
       metrics.AddServerMetrics(sources_.aggregator->GetStatistics());
       MonotonicTime sample_time;

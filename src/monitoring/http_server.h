@@ -3,8 +3,10 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "aggregator/aggregator_server.h"
+#include "archive/statistics.h"
 #include "base/status.h"
 #include "io/environment.h"
 #include "topology/control_client.h"
@@ -16,6 +18,7 @@ struct NodeSources {
   io::Environment environment;
   topology::ControlClient* control = nullptr;                // Belongs to `environment.loop`.
   const aggregator::AggregatorServer* aggregator = nullptr;  // Null on a leaf.
+  std::vector<const archive::Statistics*> archivers;         // Empty on an aggregator.
 };
 
 // Serves /metrics, /health/live and /health/ready, and on an aggregator the status page, from

@@ -110,6 +110,24 @@ void MetricSet::AddLeafMetrics(const topology::ClusterStatus& status) {
   }
 }
 
+void MetricSet::AddArchiveMetrics(const std::vector<const archive::Statistics*>& archivers) {
+  archive::Statistics total;
+  for (const archive::Statistics* archiver : archivers) {
+    total.lag_microseconds = std::max<uint64_t>(total.lag_microseconds, archiver->lag_microseconds);
+    total.written_byte_count += archiver->written_byte_count;
+    total.failure_count += archiver->failure_count;
+    total.gap_count += archiver->gap_count;
+  }
+  AddGauge("log_archive_lag_seconds", "The age of the last moment that the leaf has archived.",
+           total.lag_microseconds / 1e6);
+  AddGauge("log_archive_gaps", "Gaps in the archive. Only the primary of partition 0 counts them.",
+           total.gap_count);
+  AddCounter("log_archive_written_bytes_total", "What the leaf has written to the log archive.",
+             total.written_byte_count);
+  AddCounter("log_archive_failures_total", "Failed attempts to write or maintain the log archive.",
+             total.failure_count);
+}
+
 std::string MetricSet::Serialize() const {
   return prometheus::TextSerializer().Serialize(families_);
 }

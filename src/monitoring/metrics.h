@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "aggregator/statistics.h"
+#include "archive/statistics.h"
 #include "topology/cluster_status.h"
 
 namespace twinleaf::monitoring {
@@ -19,6 +20,7 @@ class MetricSet {
   void AddServerMetrics(const aggregator::ServerStatistics& statistics);
   void AddClusterMetrics(const topology::ClusterStatus& status);
   void AddLeafMetrics(const topology::ClusterStatus& status);
+  void AddArchiveMetrics(const std::vector<const archive::Statistics*>& archivers);
 
   std::string Serialize() const;
 

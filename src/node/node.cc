@@ -114,6 +114,13 @@ void Node::PrepareToStop(Task callback) {
   });
 }
 
+std::vector<const archive::Statistics*> Node::ListArchiveStatistics() const {
+  std::vector<const archive::Statistics*> statistics;
+  statistics.reserve(shards_.size());
+  for (const auto& shard : shards_) statistics.push_back(&shard->GetArchiveStatistics());
+  return statistics;
+}
+
 topology::ControlClient* Node::CreateControlClient(const io::Environment& environment) {
   return platform_->WrapControlClient(environment, agent_->CreateClient(environment));
 }

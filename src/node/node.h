@@ -69,6 +69,9 @@ class Node {
   // the process may exit. Thread-safe.
   void PrepareToStop(Task callback);
 
+  // One for each shard of a leaf.
+  std::vector<const archive::Statistics*> ListArchiveStatistics() const;
+
   // Null and empty on a leaf.
   aggregator::AggregatorServer* server() const { return server_.get(); }
   const std::vector<aggregator::SqlThreadResources>& sql_threads() const { return sql_threads_; }

@@ -208,6 +208,7 @@ struct ClusterStatement {
     kSetAsMaster,    // AGGREGATOR SET AS MASTER
     kCheckReplicas,  // CHECK REPLICAS
     kFinalizeUpgrade,
+    kShowLogArchive,
   };
 
   Kind kind = Kind::kRebalancePartitions;

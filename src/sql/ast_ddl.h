@@ -181,11 +181,18 @@ struct DdlStatement {
       command;
 };
 
-// BACKUP DATABASE database TO 'name' and RESTORE DATABASE database FROM 'name'.
+// BACKUP DATABASE database TO 'name' [WITH ACCOUNTS]
+// RESTORE DATABASE database FROM 'name' [UNTIL {'datetime' | LATEST}] [WITH ACCOUNTS]
+// RESTORE TABLE [database.]table [AS new_table] FROM 'name' [UNTIL {'datetime' | LATEST}]
 struct BackupStatement {
   bool is_restore = false;
   std::string database;
   std::string name;
+  std::optional<std::string> table;
+  std::string new_table;             // Without AS, it equals `table`.
+  bool replays_log = false;          // It has an UNTIL clause.
+  std::optional<std::string> until;  // Nothing for LATEST.
+  bool has_accounts = false;
 };
 
 }  // namespace twinleaf::sql

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "access/retry_reason.h"
+#include "archive/settings.h"
 #include "base/errors.h"
 #include "introspection/information_schema.h"
 #include "mysql/constants.h"
@@ -368,6 +369,11 @@ Value Session::FindComputedVariable(std::string_view name) const {
   const topology::ClusterSettings& cluster = compiler_.GetMap().state().settings();
   if (name == "auto_master_election") return Value::Bool(!cluster.is_election_manual());
   if (name == "spare_delay_seconds") return Value::Uint(cluster.spare_delay_seconds());
+  if (name.starts_with("log_archive")) {
+    const archive::Settings settings = archive::ReadSettings(compiler_.GetMap().state().catalog());
+    if (name == "log_archive") return Value::String(settings.location());
+    if (name == "log_archive_expire_seconds") return Value::Uint(settings.expiry_seconds());
+  }
   if (name == "connect_timeout")
     return Value::Uint(options.connect_timeout / std::chrono::seconds(1));
   if (name == "error_count") return Value::Uint(had_error_);

@@ -210,6 +210,8 @@ constexpr VariableDefinition kVariables[] = {
     {"local_infile", kBoolean, "1"},
     {"lock_wait_timeout", kInteger, "31536000",
      SetTimeout<&SessionSettings::table_lock_timeout_seconds>},
+    {"log_archive", kString, ""},
+    {"log_archive_expire_seconds", kInteger, "604800"},
     {"log_bin", kBoolean, "0"},
     {"long_query_time", kDouble, "10", AcceptValue},
     {"lower_case_file_system", kBoolean, "0"},

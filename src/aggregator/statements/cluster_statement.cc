@@ -6,6 +6,7 @@
 
 #include "aggregator/connection/connection_id.h"
 #include "aggregator/statements/handlers.h"
+#include "aggregator/statements/log_archive_statement.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 #include "io/await_callback.h"
@@ -286,6 +287,7 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
     if (statement.kind == Kind::kRebalancePartitions) return ExplainRebalance(request);
     return MakeUnsupportedError("EXPLAIN of cluster statements other than REBALANCE PARTITIONS");
   }
+  if (statement.kind == Kind::kShowLogArchive) return ShowLogArchive(request);
   TL_RETURN_IF_ERROR(session.transaction().Commit());
   if (statement.kind == Kind::kCheckReplicas) return CheckReplicas(request);
   const topology::ClusterMapPointer before = session.thread().control().GetMap();

@@ -3,6 +3,7 @@
 #include <variant>
 #include <vector>
 
+#include "aggregator/statements/account_backup.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/schema_admission.h"
@@ -199,8 +200,12 @@ Status CheckCatalogGrowth(Session& session) {
 template <typename Statement>
 Status RunSchemaChange(const Statement& statement, const Request& request) {
   Session& session = request.session;
-  const ddl::SessionContext context =
-      MakeSessionContext(session, ChooseDefiner(statement, session));
+  ddl::SessionContext context = MakeSessionContext(session, ChooseDefiner(statement, session));
+  if constexpr (std::is_same_v<Statement, sql::BackupStatement>) {
+    if (statement.has_accounts) {
+      TL_ASSIGN_OR_RETURN(context.account_entries, ExportAccounts(session));
+    }
+  }
   TL_ASSIGN_OR_RETURN(const ddl::StatementResult outcome,
                       session.thread().schema_service().Execute(statement, context));
   request.result.affected_row_count = outcome.affected_rows;
@@ -208,7 +213,7 @@ Status RunSchemaChange(const Statement& statement, const Request& request) {
   for (const Status& note : outcome.notes) {
     session.evaluation().warnings.Add(note, Warning::Level::kNote);
   }
-  return OkStatus();
+  return ImportAccounts(outcome.account_entries, session);
 }
 
 }  // namespace

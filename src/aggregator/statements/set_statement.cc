@@ -1,9 +1,11 @@
 #include <optional>
 #include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "aggregator/statements/handlers.h"
+#include "aggregator/statements/log_archive_statement.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/variable_hints.h"
 #include "base/errors.h"
@@ -25,7 +27,9 @@ class VariableUpdate {
   // Without a `value`, the variable gets its default.
   Status Add(sql::VariableScope scope, std::string_view name, std::optional<Value> value) {
     TL_ASSIGN_OR_RETURN(const VariableDefinition* variable, FindVariable(name));
-    const bool is_cluster_setting = name == "auto_master_election" || name == "spare_delay_seconds";
+    const bool is_cluster_setting = name == "auto_master_election" ||
+                                    name == "spare_delay_seconds" ||
+                                    name.starts_with("log_archive");
     if (scope != sql::VariableScope::kGlobal) {
       if (is_cluster_setting) {
         return MakeError(errors::kGlobalVariable,
@@ -57,6 +61,8 @@ class VariableUpdate {
       TL_RETURN_IF_ERROR(transaction.ConfigureNextTransaction(next_isolation_, next_is_read_only_));
     }
     if (cluster_change_.has_settings()) TL_RETURN_IF_ERROR(thread.SubmitChange(cluster_change_));
+    if (archive_expiry_) TL_RETURN_IF_ERROR(SetLogArchiveExpiry(*archive_expiry_, *session_));
+    if (archive_location_) TL_RETURN_IF_ERROR(SetLogArchive(*archive_location_, *session_));
     if (!global_values_.empty()) {
       TL_RETURN_IF_ERROR(
           session_->ChangeCatalog([&](const Metadata&, catalog::CatalogEditor& editor) {
@@ -98,6 +104,14 @@ class VariableUpdate {
 
   Status AddClusterSetting(const VariableDefinition& variable, Value value) {
     TL_RETURN_IF_ERROR(ConvertVariableValue(variable, &value));
+    if (variable.name == "log_archive") {
+      archive_location_ = value.is_null() ? "" : value.GetString();
+      return OkStatus();
+    }
+    if (variable.name == "log_archive_expire_seconds") {
+      archive_expiry_ = value.GetUint();
+      return OkStatus();
+    }
     topology::SettingsChange& change = *cluster_change_.mutable_settings();
     if (variable.name == "auto_master_election") {
       change.set_is_election_manual(value.GetUint() == 0);
@@ -115,6 +129,8 @@ class VariableUpdate {
   bool enables_autocommit_ = false;
   std::vector<std::pair<std::string_view, Value>> global_values_;
   topology::MapChange cluster_change_;
+  std::optional<std::string> archive_location_;
+  std::optional<uint64_t> archive_expiry_;
 };
 
 bool IsDefault(const sql::VariableAssignment& assignment) {

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "archive/settings.h"
 #include "base/errors.h"
 #include "ddl/backup/backup.h"
 #include "ddl/backup/segment_file.h"
@@ -13,6 +14,7 @@
 #include "execution/maintenance/backup_scan.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/sequences/sequence_allocators.h"
+#include "topology/change_log_state.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -56,6 +58,9 @@ class BackupWriter {
         client_(*job.resources().data_client) {}
 
   StatusOr<StatementResult> Run(const std::string& database) {
+    const auto& accounts = job_.session().account_entries;
+    manifest_.mutable_account_entries()->insert(accounts.begin(), accounts.end());
+    TL_RETURN_IF_ERROR(StartArchivePosition());
     TL_RETURN_IF_ERROR(job_.Start([&](ChangeBuilder& builder) { return Plan(database, builder); }));
     context_.set_job_id(job_.id());
     context_.set_checksum_seed((*job_.resources().environment.random)());
@@ -76,19 +81,56 @@ class BackupWriter {
   }
 
  private:
+  const topology::ClusterState& GetClusterState() const {
+    return job_.resources().control_client->GetMap()->state();
+  }
+
+  Status StartArchivePosition() {
+    TL_RETURN_IF_ERROR(job_.store().Synchronize().status());
+    const archive::Settings settings = archive::ReadSettings(GetClusterState().catalog());
+    if (settings.location().empty()) return OkStatus();
+    ArchivePosition& position = *manifest_.mutable_archive_position();
+    *position.mutable_settings() = settings;
+    // A barrier that refuses nothing still exchanges the clock with all partitions.
+    const auto exchange_clocks = [this] {
+      return RunWithRetries(
+          job_.resources(), [this] { return job_.CheckInterrupt(); },
+          [this](Cursor& /*cursor*/) { return client_.RaiseTableBarrier({}, {}); });
+    };
+    TL_RETURN_IF_ERROR(exchange_clocks());
+    position.set_start_timestamp(client_.ReadClock());
+    return exchange_clocks();
+  }
+
+  // `catalog` is that of the current map.
+  void RecordCatalogPosition(const catalog::Catalog& catalog) {
+    ArchivePosition& position = *manifest_.mutable_archive_position();
+    position.set_first_unused_id(catalog.next_id());
+    position.clear_timelines();
+    for (const topology::Partition& partition : GetClusterState().partitions()) {
+      position.add_timelines(partition.loss_epoch());
+    }
+    catalog::CatalogEditor entries(catalog);
+    for (const auto& [name, database] : catalog.databases()) entries.PutDatabase(database);
+    topology::CatalogChange change = entries.change();
+    topology::PutChangeLogState(topology::ReadChangeLogState(GetClusterState().catalog()), change);
+    *manifest_.mutable_replay_entries() = change.puts();
+  }
+
   Status Plan(const std::string& name, ChangeBuilder& builder) {
     builder.DescribeJob("BACKUP DATABASE", {name});
     TL_ASSIGN_OR_RETURN(const catalog::Database* database, builder.GetDatabase(name));
     database_ = *database;
     Status lock_status;
     for (const auto& [table_name, table] : database->tables) {
-      if (IsUnfinishedTableName(table_name)) {
-        database_.tables.erase(table_name);
-      } else {
+      // The log could not complete an unfinished table, so then the backup waits for it.
+      if (IsUnfinishedTableName(table_name)) database_.tables.erase(table_name);
+      if (!IsUnfinishedTableName(table_name) || manifest_.has_archive_position()) {
         lock_status.Update(builder.LockTable(*table));
       }
     }
     TL_RETURN_IF_ERROR(lock_status);
+    if (manifest_.has_archive_position()) RecordCatalogPosition(builder.catalog());
     context_ = MakeTaskContext(files_, database_);
     context_.set_change_log_id(builder.AllocateId());
     builder.job().add_steps()->set_is_reversible(true);
@@ -103,10 +145,18 @@ class BackupWriter {
       return execution::StartBackupChangeLog(client_, MakeScan(context_));
     }));
     TL_RETURN_IF_ERROR(CopyPartitions());
+    const uint64_t copy_timestamp = client_.ReadClock();
     uint32_t attempt_number = 0;
     TL_RETURN_IF_ERROR(RunWithRetries(job_.resources(), check_job, [&](Cursor& cursor) {
       return CopyChanges(++attempt_number, cursor);
     }));
+    if (manifest_.has_archive_position()) {
+      ArchivePosition& position = *manifest_.mutable_archive_position();
+      position.set_copy_timestamp(copy_timestamp);
+      position.set_end_timestamp(client_.ReadClock());
+      position.set_end_wall_time(
+          archive::CountMicroseconds(job_.resources().environment.clock->GetWallTime()));
+    }
     for (const PartitionContents& partition : manifest_.partitions()) {
       row_count_ += partition.changes().entry_count();
     }
@@ -181,7 +231,7 @@ class BackupWriter {
           TL_RETURN_IF_ERROR(job_.CheckRunning());
           return writer.AppendBlock(block, get_segment(block.partition));
         }));
-    return writer.Flush();
+    return writer.Finish();
   }
 
   const BackupFiles& files_;
@@ -246,14 +296,15 @@ Status CopyPartition(const TaskAttempt& attempt) {
     TL_RETURN_IF_ERROR(
         RunWithRetries(attempt.resources, attempt.check_cancellation, scan_next_rows));
   } while (scanned_size >= kMaxScanSize);
-  TL_RETURN_IF_ERROR(writer.Flush());
+  TL_RETURN_IF_ERROR(writer.Finish());
   *attempt.report.mutable_segment() = std::move(segment);
   return OkStatus();
 }
 
-StatusOr<StatementResult> BackUpDatabase(const std::string& database, const BackupFiles& files,
-                                         OwnedJob& job, TaskService& task_service) {
-  return BackupWriter(files, job, task_service).Run(database);
+StatusOr<StatementResult> BackUpDatabase(const sql::BackupStatement& statement,
+                                         const BackupFiles& files, OwnedJob& job,
+                                         TaskService& task_service) {
+  return BackupWriter(files, job, task_service).Run(statement.database);
 }
 
 }  // namespace twinleaf::ddl

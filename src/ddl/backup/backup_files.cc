@@ -1,26 +1,15 @@
 #include "ddl/backup/backup_files.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <map>
 
 #include "base/errors.h"
 #include "io/disk.h"
-#include "io/fiber.h"
 
 namespace twinleaf::ddl {
 namespace {
 
 constexpr std::string_view kManifestName = "manifest";
-constexpr size_t kMaxNameSize = 200;
-
-bool IsPlainFileName(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxNameSize && name.front() != '.' &&
-         std::ranges::all_of(name, [](char byte) {
-           return absl::ascii_isalnum(byte) || byte == '_' || byte == '-' || byte == '.';
-         });
-}
 
 std::string MakeReservationName(uint64_t job_id) { return fmt::format("running-{}", job_id); }
 
@@ -41,35 +30,28 @@ std::map<std::string, uint64_t> ListFileSizes(const Manifest& manifest) {
 }  // namespace
 
 StatusOr<BackupFiles> BackupFiles::Locate(const Resources& resources, std::string_view name) {
-  if (resources.backup_directory.empty()) {
-    return MakeError(errors::kInvalidArgument, "This aggregator has no backup directory");
-  }
-  if (!IsPlainFileName(name)) {
-    return MakeError(errors::kInvalidArgument,
-                     "A backup's name is not a path: it has 1 to {} letters, digits, '_', '-' and "
-                     "'.', and does not start with '.'",
-                     kMaxNameSize);
-  }
-  return BackupFiles(resources.environment, name,
-                     fmt::format("{}/{}", resources.backup_directory, name));
+  TL_ASSIGN_OR_RETURN(archive::Location location,
+                      archive::Location::Resolve(resources.environment, resources.storage, name));
+  return BackupFiles(std::move(location));
 }
 
 Status BackupFiles::ReserveDirectory(uint64_t job_id) const {
   return RunOnWorker([&](io::Disk& disk) -> Status {
-    TL_RETURN_IF_ERROR(disk.CreateDirectories(path_));
+    TL_RETURN_IF_ERROR(disk.CreateDirectories(GetPath()));
     const std::string path = GetPath(MakeReservationName(job_id));
-    TL_RETURN_IF_ERROR(disk.OpenFile(path, io::Disk::OpenMode::kCreateIfMissing).status());
-    TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(path_));
+    TL_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(path, io::Disk::OpenMode::kCreateIfMissing));
+    TL_RETURN_IF_ERROR(file->Sync());
+    TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(GetPath()));
     if (names.size() == 1) return OkStatus();
     TL_RETURN_IF_ERROR(disk.RemoveFile(path));
-    return MakeError(errors::kFileExists, "Backup '{}' already exists", name_);
+    return MakeError(errors::kFileExists, "Backup '{}' already exists", name());
   });
 }
 
 Status BackupFiles::ReleaseDirectory(uint64_t job_id, const Manifest& manifest) const {
   return RunOnWorker([&](io::Disk& disk) -> Status {
     const std::map<std::string, uint64_t> listed_files = ListFileSizes(manifest);
-    TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(path_));
+    TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(GetPath()));
     for (const std::string& name : names) {
       if (!name.starts_with(MakeFileName(job_id, "")) || listed_files.contains(name)) continue;
       TL_RETURN_IF_ERROR(disk.RemoveFile(GetPath(name)));
@@ -126,10 +108,10 @@ Status BackupFiles::WriteManifest(const Manifest& manifest) const {
 StatusOr<Manifest> BackupFiles::ReadManifest() const {
   Manifest manifest;
   TL_RETURN_IF_ERROR(RunOnWorker([&](io::Disk& disk) -> Status {
-    const StatusOr<std::vector<std::string>> names = disk.ListDirectory(path_);
+    const StatusOr<std::vector<std::string>> names = disk.ListDirectory(GetPath());
     if (HasErrorCode(names.status(), errors::kFileNotFound) || (names.ok() && names->empty())) {
       return MakeError(errors::kBackupNotFound,
-                       "Backup '{}' is not in this aggregator's backup directory", name_);
+                       "Backup '{}' is not in this aggregator's backup directory", name());
     }
     const StatusOr<std::string> bytes =
         io::ReadCheckedFile(disk, GetPath(kManifestName), kBackupFormatVersion);
@@ -137,7 +119,7 @@ StatusOr<Manifest> BackupFiles::ReadManifest() const {
       return MakeError(errors::kUnsupported,
                        "Backup '{}' does not have format version {}. Restore it with the release "
                        "that wrote it, and upgrade that cluster",
-                       name_, kBackupFormatVersion);
+                       name(), kBackupFormatVersion);
     }
     TL_RETURN_IF_ERROR(ExplainReadError(bytes.status(), kManifestName));
     return manifest.ParseFromString(*bytes) ? OkStatus()
@@ -147,19 +129,7 @@ StatusOr<Manifest> BackupFiles::ReadManifest() const {
 }
 
 Status BackupFiles::MakeDamageError(std::string_view cause) const {
-  return MakeError(errors::kCorruption, "Backup '{}' is damaged or incomplete: {}", name_, cause);
-}
-
-Status BackupFiles::RunOnWorker(absl::FunctionRef<Status(io::Disk&)> task) const {
-  Status status;
-  io::RunOnWorker(*environment_.backup_workers, [&] { status = task(*environment_.disk); });
-  // This code is internal, so it must not reach the client.
-  if (!HasErrorCode(status, errors::kFileNotFound)) return status;
-  return MakeError(errors::kIo, "{}", GetMessage(status));
-}
-
-std::string BackupFiles::GetPath(std::string_view file_name) const {
-  return fmt::format("{}/{}", path_, file_name);
+  return MakeError(errors::kCorruption, "Backup '{}' is damaged or incomplete: {}", name(), cause);
 }
 
 Status BackupFiles::ExplainReadError(const Status& status, std::string_view file_name) const {
@@ -173,8 +143,9 @@ Status BackupFiles::ExplainReadError(const Status& status, std::string_view file
 }
 
 Status BackupFiles::CheckFileName(std::string_view file_name) const {
-  return IsPlainFileName(file_name) ? OkStatus()
-                                    : MakeDamageError("the manifest has an invalid file name");
+  return archive::IsPlainFileName(file_name)
+             ? OkStatus()
+             : MakeDamageError("the manifest has an invalid file name");
 }
 
 }  // namespace twinleaf::ddl

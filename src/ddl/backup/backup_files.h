@@ -6,7 +6,9 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 
+#include "archive/location.h"
 #include "base/cluster_version.h"
 #include "base/status.h"
 #include "ddl/backup/manifest.pb.h"
@@ -22,10 +24,11 @@ inline constexpr uint32_t kBackupFormatVersion = GetConstantFormatVersion<Stored
 // The manifest is written last, so a backup without one is incomplete.
 class BackupFiles {
  public:
-  // Fails unless `name` is a plain file name, so that no path leaves the backup directory.
+  // Fails as archive::Location::Resolve() does.
   static StatusOr<BackupFiles> Locate(const Resources& resources, std::string_view name);
 
-  const std::string& name() const { return name_; }
+  const std::string& name() const { return location_.name(); }
+  bool is_s3() const { return location_.is_s3(); }
 
   // Creates the directory and reserves it with a file for the job `job_id`. Fails if it holds any
   // other file, so at most one of several concurrent backups to one name proceeds.
@@ -45,20 +48,21 @@ class BackupFiles {
   StatusOr<Manifest> ReadManifest() const;
 
   Status MakeDamageError(std::string_view cause) const;
-  Status RunOnWorker(absl::FunctionRef<Status(io::Disk&)> task) const;
+  Status RunOnWorker(absl::FunctionRef<Status(io::Disk&)> task) const {
+    return location_.RunOnWorker(task);
+  }
 
  private:
-  BackupFiles(const io::Environment& environment, std::string_view name, std::string path)
-      : environment_(environment), name_(name), path_(std::move(path)) {}
+  explicit BackupFiles(archive::Location location) : location_(std::move(location)) {}
 
-  std::string GetPath(std::string_view file_name) const;
+  std::string GetPath(std::string_view file_name = {}) const {
+    return location_.GetPath(file_name);
+  }
   // Turns the error of a read of `file_name` into the one for the client.
   Status ExplainReadError(const Status& status, std::string_view file_name) const;
   Status CheckFileName(std::string_view file_name) const;
 
-  io::Environment environment_;
-  std::string name_;
-  std::string path_;
+  archive::Location location_;
 };
 
 }  // namespace twinleaf::ddl

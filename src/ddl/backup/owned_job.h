@@ -15,10 +15,14 @@ class OwnedJob {
  public:
   // All arguments must outlive this object.
   OwnedJob(const Resources& resources, CatalogStore& store, const SessionContext& session)
-      : resources_(resources), store_(store), client_(resources, store, session) {}
+      : resources_(resources),
+        store_(store),
+        session_(session),
+        client_(resources, store, session) {}
 
   const Resources& resources() const { return resources_; }
   CatalogStore& store() const { return store_; }
+  const SessionContext& session() const { return session_; }
   uint64_t id() const { return id_; }
 
   // `plan` adds a reversible first step. After success the caller must end that step. Another job
@@ -46,6 +50,7 @@ class OwnedJob {
 
   const Resources& resources_;
   CatalogStore& store_;
+  const SessionContext& session_;
   JobClient client_;
   uint64_t id_ = 0;
   uint64_t loss_epoch_sum_ = 0;  // When the job started.

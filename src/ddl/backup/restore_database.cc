@@ -1,4 +1,7 @@
 #include <algorithm>
+#include <iterator>
+#include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <utility>
@@ -6,6 +9,8 @@
 
 #include "base/errors.h"
 #include "ddl/backup/backup.h"
+#include "ddl/backup/log_archive.h"
+#include "ddl/backup/restore_point.h"
 #include "ddl/backup/restore_report.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
@@ -46,14 +51,12 @@ void ReplaceRowKey(Table& table, ChangeBuilder& builder) {
 
 class Restorer {
  public:
-  Restorer(const std::string& name, const BackupFiles& files, OwnedJob& job,
+  Restorer(const sql::BackupStatement& statement, const BackupFiles& files, OwnedJob& job,
            TaskService& task_service)
-      : name_(name), files_(files), job_(job), task_service_(task_service) {}
+      : statement_(statement), files_(files), job_(job), task_service_(task_service) {}
 
   StatusOr<StatementResult> Run() {
-    TL_RETURN_IF_ERROR(ReadManifest());
-    TL_RETURN_IF_ERROR(RunTasks(BackupTask::VERIFY,
-                                [this](uint64_t /*row_count*/) { return job_.CheckInterrupt(); }));
+    TL_RETURN_IF_ERROR(ReadSource());
     // Only the merge finds a repeated key, and it stops at the first. The next job omits that
     // index.
     Status status;
@@ -64,8 +67,11 @@ class Restorer {
     } while (HasErrorCode(status, errors::kDuplicateEntry) &&
              violated_keys_.size() > violation_count);
     TL_RETURN_IF_ERROR(status);
-    return StatementResult{.affected_rows = row_count_,
-                           .warnings = ReportRestoredConstraints(name_, job_)};
+    result_.affected_rows = row_count_;
+    const TableId table_id = statement_.table ? hidden_tables_[0].id : 0;
+    std::ranges::move(ReportRestoredConstraints(name_, table_id, job_),
+                      std::back_inserter(result_.warnings));
+    return result_;
   }
 
  private:
@@ -73,11 +79,12 @@ class Restorer {
     row_count_ = entry_count_ = 0;
     TL_RETURN_IF_ERROR(job_.Start([this](ChangeBuilder& builder) { return Plan(builder); }));
     context_.set_job_id(job_.id());
-    Status status = RunTasks(BackupTask::LOAD, [this](uint64_t row_count) {
+    const auto report_progress = [this](uint64_t row_count) {
       row_count_ = row_count;
       job_.ReportProgress(row_count);
       return job_.CheckRunning();
-    });
+    };
+    Status status = RunTasks(BackupTask::LOAD, report_progress).status();
     if (status.ok() && !hidden_tables_.empty()) status = RecordKeyViolation(MergeRuns());
     return job_.Finish(status, row_count_);
   }
@@ -101,7 +108,7 @@ class Restorer {
   // Returns the table at `table_index` of the context, with new storage and no violated key in use.
   Table MakeTable(size_t table_index, ChangeBuilder& builder) const {
     const Table& source =
-        *source_->FindTable(context_.tables(static_cast<int>(table_index)).table_id());
+        *source_tables_.at(context_.tables(static_cast<int>(table_index)).table_id());
     Table table = source;
     table.id = builder.AllocateId();
     table.version = 1;
@@ -116,20 +123,76 @@ class Restorer {
     return table;
   }
 
-  Status ReadManifest() {
+  // Verifies the files, and determines the definitions that are restored.
+  Status ReadSource() {
     TL_ASSIGN_OR_RETURN(const Manifest manifest, files_.ReadManifest());
     topology::CatalogState state;
     *state.mutable_entries() = manifest.catalog_entries();
-    TL_ASSIGN_OR_RETURN(source_, catalog::Catalog::Decode(state));
-    if (source_->databases().size() != 1) {
+    TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer backup, catalog::Catalog::Decode(state));
+    const int timeline_count = manifest.archive_position().timelines_size();
+    if (backup->databases().size() != 1 ||
+        (manifest.has_archive_position() && timeline_count != manifest.partitions_size())) {
       return files_.MakeDamageError("the manifest is inconsistent");
     }
-    context_ = MakeTaskContext(files_, source_->databases().begin()->second);
+    if (statement_.has_accounts) TL_RETURN_IF_ERROR(ReadAccounts(manifest));
+    source_ = backup->databases().begin()->second;
     for (const PartitionContents& contents : manifest.partitions()) {
       *AddTask().mutable_contents() = contents;
     }
+    context_.set_backup_name(files_.name());
     context_.set_source_partition_count(manifest.partitions_size());
     context_.set_task_count(tasks_.size());
+    if (statement_.replays_log) {
+      *context_.mutable_archive_position() = manifest.archive_position();
+      TL_RETURN_IF_ERROR(LocateRestorePoint(statement_.until, job_, context_, tasks_, result_));
+    }
+    TL_ASSIGN_OR_RETURN(const std::vector<TaskReport> reports,
+                        RunTasks(BackupTask::VERIFY,
+                                 [this](uint64_t /*row_count*/) { return job_.CheckInterrupt(); }));
+    if (statement_.replays_log) {
+      AdjustRestorePoint(reports, context_);
+      const uint64_t timestamp = context_.until_timestamp();
+      TL_ASSIGN_OR_RETURN(source_, RebuildDefinitions(source_, manifest, timestamp, reports));
+      if (!statement_.until) {
+        result_.notes.push_back(MakeError(errors::kInternal, "The restored state is that of {}",
+                                          FormatTimestamp(timestamp, job_.session().time_zone)));
+      }
+    }
+    if (statement_.table) TL_RETURN_IF_ERROR(SelectTable(*statement_.table));
+    for (const auto& [name, table] : source_.tables) {
+      source_tables_[table->id] = table;
+      if (backup->FindTable(table->id) == nullptr &&
+          table->GetPrimaryIndex().id < manifest.archive_position().first_unused_id()) {
+        return MakeError(errors::kInvalidArgument,
+                         "Table '{}' was moved from another database after backup '{}'. Use a "
+                         "later backup, or RESTORE TABLE for the other tables",
+                         name, files_.name());
+      }
+    }
+    context_.MergeFrom(MakeTaskContext(files_, source_));
+    return OkStatus();
+  }
+
+  Status ReadAccounts(const Manifest& manifest) {
+    const auto& entries = manifest.account_entries();
+    result_.account_entries.insert(entries.begin(), entries.end());
+    if (!entries.empty()) return OkStatus();
+    return MakeError(errors::kInvalidArgument, "Backup '{}' was not made WITH ACCOUNTS",
+                     files_.name());
+  }
+
+  // Reduces the source to the table `name`, under its new name.
+  Status SelectTable(const std::string& name) {
+    const auto entry = source_.tables.find(name);
+    if (entry == source_.tables.end()) {
+      return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist at the restored moment",
+                       source_.name, name);
+    }
+    auto table = std::make_shared<Table>(*entry->second);
+    // A copy must neither restrict the changes of the original's parents nor follow them.
+    if (name != statement_.new_table) table->foreign_keys.clear();
+    table->name = statement_.new_table;
+    source_.tables = {{table->name, table}};
     return OkStatus();
   }
 
@@ -159,22 +222,36 @@ class Restorer {
     return task;
   }
 
-  Status RunTasks(BackupTask::Kind kind, TaskService::ProgressHandler on_progress) {
+  StatusOr<std::vector<TaskReport>> RunTasks(BackupTask::Kind kind,
+                                             TaskService::ProgressHandler on_progress) {
     for (BackupTask& task : tasks_) task.set_kind(kind);
-    TL_ASSIGN_OR_RETURN(const std::vector<TaskReport> reports,
+    TL_ASSIGN_OR_RETURN(std::vector<TaskReport> reports,
                         task_service_.RunTasks(context_, tasks_, kTasksPerLeaf, on_progress));
     for (const TaskReport& report : reports) entry_count_ += report.entry_count();
-    return OkStatus();
+    return reports;
+  }
+
+  Status ValidateTarget(ChangeBuilder& builder) {
+    name_ = statement_.database;
+    if (!statement_.table) {
+      builder.DescribeJob("RESTORE DATABASE", {name_});
+      return ValidateNewDatabaseName(name_, builder.catalog());
+    }
+    TL_ASSIGN_OR_RETURN(const sql::TableName target,
+                        builder.Qualify({name_, statement_.new_table}));
+    name_ = target.database;
+    builder.DescribeJob("RESTORE TABLE", target);
+    TL_RETURN_IF_ERROR(builder.GetDatabase(name_).status());
+    TL_RETURN_IF_ERROR(ValidateName(target.name, NameKind::kTable));
+    return builder.IsNameTaken(target) ? MakeTableExistsError(target) : OkStatus();
+  }
+
+  std::string RenameDatabase(const std::string& name) const {
+    return name == source_.name ? name_ : name;
   }
 
   Status Plan(ChangeBuilder& builder) {
-    builder.DescribeJob("RESTORE DATABASE", {name_});
-    TL_RETURN_IF_ERROR(ValidateNewDatabaseName(name_, builder.catalog()));
-    const catalog::Database& source = source_->databases().begin()->second;
-    const std::string hidden_name = MakeInternalName(name_);
-    const auto rename_database = [&](const std::string& name) {
-      return name == source.name ? name_ : name;
-    };
+    TL_RETURN_IF_ERROR(ValidateTarget(builder));
     Step& load = *builder.job().add_steps();
     Step& ingestion = *builder.job().add_steps();
     Step& ingestion_completion = *builder.job().add_steps();
@@ -189,14 +266,18 @@ class Restorer {
       entry.set_target_table_id(table.id);
       table.database = name_;
       for (catalog::ForeignKey& key : table.foreign_keys) {
-        key.parent_database = rename_database(key.parent_database);
+        key.parent_database = RenameDatabase(key.parent_database);
       }
-      // The job counts towards the size limit of the catalog.
       TableChange& change = AddDefinition(table, publication);
-      change.clear_definition();
-      change.set_new_database(name_);
       builder.AddParentVersions(table, publication);
-      table.database = hidden_name;
+      if (statement_.table) {
+        table.name = MakeInternalName(table.name);
+      } else {
+        // The job counts towards the size limit of the catalog.
+        change.clear_definition();
+        change.set_new_database(name_);
+        table.database = MakeInternalName(name_);
+      }
       // No visible parent may act on the hidden table.
       for (catalog::ForeignKey& key : table.foreign_keys) {
         key.parent_database = MakeInternalName(key.parent_database);
@@ -207,7 +288,14 @@ class Restorer {
       hidden_tables_.push_back(std::move(table));
     }
     if (!hidden_tables_.empty()) PlanIngestion(ingestion, ingestion_completion, rollback, builder);
+    return statement_.table ? OkStatus() : PlanDatabase(load, publication, rollback, builder);
+  }
 
+  // Adds the entries of the database and of its views.
+  Status PlanDatabase(Step& load, Step& publication, Step& rollback, ChangeBuilder& builder) const {
+    const catalog::Database& source = source_;
+    const std::string hidden_name = MakeInternalName(name_);
+    const auto rename_database = [this](const std::string& name) { return RenameDatabase(name); };
     catalog::CatalogEditor hidden_entries(builder.catalog());
     hidden_entries.PutDatabase({hidden_name, source.collation});
     AddEntries(hidden_entries, load);
@@ -216,7 +304,7 @@ class Restorer {
     AddEntries(entries, rollback);
     entries.PutDatabase({name_, source.collation});
     for (auto [view_name, view] : source.views) {
-      // A backup has no accounts, so the creator may not exist in this cluster.
+      // The creator may not exist in this cluster.
       std::erase_if(view.sources, [&](const auto& table) { return table.first == source.name; });
       view.database = name_;
       view.default_database = rename_database(view.default_database);
@@ -228,11 +316,14 @@ class Restorer {
     return OkStatus();
   }
 
-  const std::string& name_;
+  const sql::BackupStatement& statement_;
   const BackupFiles& files_;
   OwnedJob& job_;
   TaskService& task_service_;
-  catalog::CatalogPointer source_;
+  std::string name_;  // Of the target database.
+  StatementResult result_;
+  catalog::Database source_;  // With only the tables that are restored.
+  std::map<TableId, catalog::TablePointer> source_tables_;
   TaskContext context_;
   std::vector<Table> hidden_tables_;  // In the order of the context's tables.
   // The index of a table in that order, and the name of a unique key that its rows violate.
@@ -244,9 +335,10 @@ class Restorer {
 
 }  // namespace
 
-StatusOr<StatementResult> RestoreDatabase(const std::string& database, const BackupFiles& files,
-                                          OwnedJob& job, TaskService& task_service) {
-  return Restorer(database, files, job, task_service).Run();
+StatusOr<StatementResult> RestoreDatabase(const sql::BackupStatement& statement,
+                                          const BackupFiles& files, OwnedJob& job,
+                                          TaskService& task_service) {
+  return Restorer(statement, files, job, task_service).Run();
 }
 
 }  // namespace twinleaf::ddl

@@ -43,24 +43,25 @@ void ReportOrphans(const Table& child, const catalog::Catalog& catalog, const Ow
 
 }  // namespace
 
-std::vector<Status> ReportRestoredConstraints(const std::string& database, const OwnedJob& job) {
+std::vector<Status> ReportRestoredConstraints(const std::string& database, TableId table_id,
+                                              const OwnedJob& job) {
   const StatusOr<SnapshotPointer> snapshot = job.store().GetSnapshot();
   if (!snapshot.ok()) return {snapshot.status()};
   const catalog::Catalog& catalog = *(*snapshot)->catalog;
+  const catalog::TablePointer only_table = catalog.FindTable(table_id);
+  const auto has_restored_parent = [&](const ForeignKey& key) {
+    return only_table == nullptr ? key.parent_database == database : key.References(*only_table);
+  };
   std::vector<Status> warnings;
   for (const auto& entry : catalog.tables()) {
     const Table& table = *entry.second;
-    const bool is_restored = table.database == database;
-    if (!is_restored &&
-        std::ranges::count(table.foreign_keys, database, &ForeignKey::parent_database) == 0) {
-      continue;
-    }
+    const bool is_restored = table_id == 0 ? table.database == database : table.id == table_id;
+    if (!is_restored && std::ranges::none_of(table.foreign_keys, has_restored_parent)) continue;
     ReportDefects(table, catalog, warnings);
     Table child = table;
     child.checks.clear();
     std::erase_if(child.foreign_keys, [&](const ForeignKey& key) {
-      return is_restored == (key.parent_database == database) ||
-             catalog.FindParent(table, key) == nullptr;
+      return is_restored == has_restored_parent(key) || catalog.FindParent(table, key) == nullptr;
     });
     if (!child.foreign_keys.empty()) ReportOrphans(child, catalog, job, warnings);
     io::YieldFiber();

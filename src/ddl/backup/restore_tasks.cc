@@ -5,12 +5,15 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "ddl/backup/log_replay.h"
+#include "ddl/backup/log_summary.h"
 #include "ddl/backup/segment_file.h"
 #include "ddl/backup/task_attempt.h"
 #include "ddl/load/bulk_load.h"
 #include "ddl/parallel.h"
 #include "execution/sequences/sequence_allocators.h"
 #include "execution/table_codec.h"
+#include "execution/write/increment_update.h"
 #include "types/conversion.h"
 
 namespace twinleaf::ddl {
@@ -23,6 +26,7 @@ using catalog::TablePointer;
 constexpr size_t kBatchSize = size_t{2} << 20;
 // Each entry can become a block, and a transaction has a limit of keys.
 constexpr size_t kMaxBatchEntryCount = 100'000;
+constexpr uint64_t kEntriesPerYield = 4096;
 
 bool HasColumnTypes(const Row& row, const Table& table) {
   return std::ranges::equal(row, table.columns,
@@ -179,31 +183,35 @@ StatusOr<TablePointer> FindTargetTable(const TaskAttempt& attempt, const catalog
   return table;
 }
 
-// Visits, in key order, the rows that the partition had in the backup's snapshot.
-Status MergeSegments(
-    const BackupFiles& files, const PartitionContents& contents,
-    absl::FunctionRef<Status(std::string_view key, std::string_view value)> visit) {
-  SegmentReader rows(files, contents.rows());
-  SegmentReader changes(files, contents.changes());
-  TL_ASSIGN_OR_RETURN(bool has_row, rows.Next());
-  TL_ASSIGN_OR_RETURN(bool has_change, changes.Next());
-  while (has_row || has_change) {
-    int order = has_row ? -1 : 1;
-    if (has_row && has_change) order = rows.key().compare(changes.key());
-    const SegmentReader& source = order < 0 ? rows : changes;
-    if (!source.value().empty()) TL_RETURN_IF_ERROR(visit(source.key(), source.value()));
-    if (order <= 0) {
-      TL_ASSIGN_OR_RETURN(has_row, rows.Next());
-    }
-    if (order >= 0) {
-      TL_ASSIGN_OR_RETURN(has_change, changes.Next());
-    }
+// Visits, in key order, the rows of the context's tables at the restored moment.
+Status VisitRestoredRows(const TaskAttempt& attempt, LogReplay::RowVisitor visit) {
+  const TaskContext& context = attempt.request.context();
+  LogReplay::Options options{.first_unused_id = context.archive_position().first_unused_id(),
+                             .backup_timestamp = context.archive_position().copy_timestamp(),
+                             .until_timestamp = context.until_timestamp(),
+                             .field_codec = execution::GetRowFieldCodec()};
+  for (const TaskContext::Table& table : context.tables()) {
+    if (table.is_reference() && attempt.request.task().partition() != 0) continue;
+    options.storage_ids.insert(table.primary_index_id());
   }
-  return OkStatus();
+  LogReplay replay(attempt.resources.environment, std::move(options),
+                   [&attempt, entry_count = uint64_t{0}]() mutable {
+                     if (++entry_count % kEntriesPerYield != 0) return OkStatus();
+                     io::YieldFiber();
+                     return attempt.check_cancellation();
+                   });
+  const auto add_record = [&](const transaction::Record& record,
+                              const archive::ObjectIndex&) -> StatusOr<bool> {
+    TL_RETURN_IF_ERROR(replay.AddRecord(record));
+    return record.type != transaction::RecordType::kClose ||
+           record.timestamp < context.until_timestamp();
+  };
+  if (context.until_timestamp() != 0) TL_RETURN_IF_ERROR(VisitArchivedRecords(attempt, add_record));
+  BackupRowCursor backup_rows(attempt.files, attempt.request.task().contents());
+  return replay.VisitRows(backup_rows, visit);
 }
 
-Status LoadPartition(const TaskAttempt& attempt, const catalog::Catalog& catalog,
-                     const PartitionContents& contents) {
+Status LoadPartition(const TaskAttempt& attempt, const catalog::Catalog& catalog) {
   std::optional<RunStorer> storer;
   std::string prefix;
   const auto add_row = [&](std::string_view key, std::string_view value) -> Status {
@@ -221,7 +229,7 @@ Status LoadPartition(const TaskAttempt& attempt, const catalog::Catalog& catalog
     }
     return storer->AddRow(value);
   };
-  TL_RETURN_IF_ERROR(MergeSegments(attempt.files, contents, add_row));
+  TL_RETURN_IF_ERROR(VisitRestoredRows(attempt, add_row));
   return storer.has_value() ? storer->Finish() : OkStatus();
 }
 
@@ -236,12 +244,15 @@ Status VerifySource(const TaskAttempt& attempt) {
       TL_ASSIGN_OR_RETURN(has_blocks, reader.ReadNextBlocks());
     }
   }
+  if (attempt.request.context().until_timestamp() == 0) return OkStatus();
+  TL_ASSIGN_OR_RETURN(LogSummary summary, SummarizeLog(attempt));
+  *attempt.report.mutable_log() = std::move(summary);
   return OkStatus();
 }
 
 Status LoadSource(const TaskAttempt& attempt) {
   TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog, WaitForLoadingCatalog(attempt));
-  return LoadPartition(attempt, *catalog, attempt.request.task().contents());
+  return LoadPartition(attempt, *catalog);
 }
 
 }  // namespace twinleaf::ddl

@@ -37,14 +37,17 @@ Status SegmentWriter::AppendBlock(const execution::BackupBlock& block, Segment& 
   segment.set_entry_count(segment.entry_count() + block.entry_count);
   segment.set_checksum(ExtendChecksum(segment.checksum(), block.bytes));
   buffer_.append(block.bytes);
-  return buffer_.size() < kBufferSize ? OkStatus() : Flush();
+  return buffer_.size() < kBufferSize ? OkStatus() : WriteBuffer(/*is_last=*/false);
 }
 
-Status SegmentWriter::Flush() {
-  if (buffer_.empty()) return OkStatus();
+Status SegmentWriter::Finish() {
+  return file_ == nullptr ? OkStatus() : WriteBuffer(/*is_last=*/true);
+}
+
+Status SegmentWriter::WriteBuffer(bool is_last) {
   TL_RETURN_IF_ERROR(files_.RunOnWorker([&](io::Disk&) -> Status {
     TL_RETURN_IF_ERROR(file_->Write(file_size_, buffer_));
-    return file_->Sync();
+    return is_last || !files_.is_s3() ? file_->Sync() : OkStatus();
   }));
   file_size_ += buffer_.size();
   buffer_.clear();
@@ -115,6 +118,29 @@ Status SegmentReader::ReadBlock() {
 
 Status SegmentReader::MakeChecksumError() const {
   return files_.MakeDamageError(fmt::format("{} fails its checksum", segment_.file_name()));
+}
+
+bool BackupRowCursor::Next() {
+  do {
+    status_ = AdvanceReaders();
+    if (!status_.ok() || (!has_row_ && !has_change_)) return false;
+    const SegmentReader& source = order_ < 0 ? rows_ : changes_;
+    key_ = source.key();
+    value_ = source.value();
+  } while (value_.empty());
+  return true;
+}
+
+Status BackupRowCursor::AdvanceReaders() {
+  if (order_ <= 0) {
+    TL_ASSIGN_OR_RETURN(has_row_, rows_.Next());
+  }
+  if (order_ >= 0) {
+    TL_ASSIGN_OR_RETURN(has_change_, changes_.Next());
+  }
+  order_ = has_row_ ? -1 : 1;
+  if (has_row_ && has_change_) order_ = rows_.key().compare(changes_.key());
+  return OkStatus();
 }
 
 }  // namespace twinleaf::ddl

@@ -8,11 +8,12 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/cursor.h"
 #include "base/status.h"
 #include "ddl/backup/backup_files.h"
 #include "execution/maintenance/backup_scan.h"
 
-// The files of a backup's rows. Both classes are used on a fiber, and `files` must outlive them.
+// The files of a backup's rows. The classes are used on a fiber, and `files` must outlive them.
 namespace twinleaf::ddl {
 
 // Writes the blocks of one or several segments to a file, which the first block creates.
@@ -22,10 +23,12 @@ class SegmentWriter {
 
   // Sets everything of `segment` but its checksum seed.
   Status AppendBlock(const execution::BackupBlock& block, Segment& segment);
-  // Makes the blocks durable.
-  Status Flush();
+  // Makes the blocks durable. It is the last call.
+  Status Finish();
 
  private:
+  Status WriteBuffer(bool is_last);
+
   const BackupFiles& files_;
   const uint64_t job_id_;
   const std::string file_name_;
@@ -68,6 +71,25 @@ class SegmentReader {
   ByteReader unread_entries_{{}};
   std::string_view key_;
   std::string_view value_;
+};
+
+// Returns the rows that a partition had in the backup's snapshot.
+class BackupRowCursor final : public twinleaf::Cursor {
+ public:
+  BackupRowCursor(const BackupFiles& files, const PartitionContents& contents)
+      : rows_(files, contents.rows()), changes_(files, contents.changes()) {}
+
+  bool Next() override;
+
+ private:
+  // Moves to the next key, which can be that of a deleted row.
+  Status AdvanceReaders();
+
+  SegmentReader rows_;
+  SegmentReader changes_;
+  bool has_row_ = true;
+  bool has_change_ = true;
+  int order_ = 0;  // Of the keys of `rows_` and `changes_`.
 };
 
 }  // namespace twinleaf::ddl

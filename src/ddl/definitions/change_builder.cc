@@ -44,6 +44,7 @@ StatusOr<const catalog::Database*> ChangeBuilder::GetDatabase(std::string_view n
 
 bool ChangeBuilder::IsNameTaken(const sql::TableName& name) const {
   return catalog().FindTable(name.database, name.name) != nullptr ||
+         catalog().FindTable(name.database, MakeInternalName(name.name)) != nullptr ||
          catalog().FindView(name.database, name.name) != nullptr;
 }
 

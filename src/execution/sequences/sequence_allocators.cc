@@ -20,6 +20,19 @@ constexpr uint8_t kAllocatorFormatVersion =
     GetConstantFormatVersion<StoredFormat::kSequenceAllocator>();
 constexpr Duration kAllocatorTimeout = std::chrono::seconds(2);
 
+struct StoredAllocator {
+  uint64_t value = 0;
+  uint64_t lease_count = 0;
+};
+
+std::optional<StoredAllocator> DecodeAllocator(std::string_view entry) {
+  ByteReader reader(entry);
+  const auto version = reader.ReadFixed<uint8_t>();
+  const StoredAllocator allocator{reader.ReadVarint(), version == 1 ? 0 : reader.ReadVarint()};
+  if (version == 0 || version > kAllocatorFormatVersion || !reader.ok()) return std::nullopt;
+  return allocator;
+}
+
 class SequenceProgram : public access::LoadedProgram {
  public:
   Status Run(access::ProgramContext& context) const override {
@@ -35,13 +48,10 @@ class SequenceProgram : public access::LoadedProgram {
     TL_RETURN_IF_ERROR(partition.Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
     std::string entry;
     TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(key, &entry));
-    ByteReader reader(entry);
-    const auto version = reader.ReadFixed<uint8_t>();
-    const uint64_t previous = reader.ReadVarint();
-    const uint64_t lease_count = version == 1 ? 0 : reader.ReadVarint();
-    if (exists && (version == 0 || version > kAllocatorFormatVersion || !reader.ok())) {
-      return MakeMalformedError("sequence allocator");
-    }
+    const std::optional<StoredAllocator> stored =
+        exists ? DecodeAllocator(entry) : StoredAllocator{};
+    if (!stored) return MakeMalformedError("sequence allocator");
+    const auto [previous, lease_count] = *stored;
     ByteWriter output(&context.GetOutput());
     output.WriteVarint(previous);
     output.WriteVarint(lease_count);
@@ -66,6 +76,11 @@ bool IsAllocatorUnavailable(const Status& status) {
 }  // namespace
 
 LoadedProgramPointer LoadSequenceProgram() { return std::make_shared<SequenceProgram>(); }
+
+std::optional<uint64_t> DecodeAllocatorValue(std::string_view entry) {
+  const std::optional<StoredAllocator> allocator = DecodeAllocator(entry);
+  return allocator ? std::optional(allocator->value) : std::nullopt;
+}
 
 ValueRange GetStripe(uint64_t value) {
   const uint64_t size =

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 
 #include "access/data_session.h"
 #include "base/status.h"
@@ -30,6 +31,10 @@ struct ValueRange {
 // Returns the stripe that contains `value`. Stripes are small near zero, so that skipping one
 // wastes little of a small column type. They are a stored format.
 ValueRange GetStripe(uint64_t value);
+
+// Returns the lowest value that an allocator may still hand out, or nothing if `entry` is not the
+// stored state of one.
+std::optional<uint64_t> DecodeAllocatorValue(std::string_view entry);
 
 // The durable state of one sequence. Up to eight allocators, on different partitions, own its
 // stripes in turn. Each stores the lowest value that it may still hand out. A claim skips the

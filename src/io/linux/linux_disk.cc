@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstdio>
 #include <filesystem>
 
 #include "base/errors_spill.h"
@@ -244,7 +245,7 @@ Status LinuxDisk::RenameFile(const std::string& old_path, const std::string& new
 }
 
 Status LinuxDisk::RemoveFile(const std::string& path) {
-  if (unlink(path.c_str()) != 0) return MakeFileError("remove", path);
+  if (std::remove(path.c_str()) != 0) return MakeFileError("remove", path);
   return SyncParentDirectory(path);
 }
 

@@ -94,6 +94,7 @@ constexpr ClusterCommand kClusterCommands[] = {
     {"AGGREGATOR SET AS MASTER", ClusterStatement::Kind::kSetAsMaster},
     {"CHECK REPLICAS", ClusterStatement::Kind::kCheckReplicas},
     {"FINALIZE UPGRADE", ClusterStatement::Kind::kFinalizeUpgrade},
+    {"SHOW LOG ARCHIVE", ClusterStatement::Kind::kShowLogArchive},
 };
 
 }  // namespace

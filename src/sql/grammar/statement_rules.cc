@@ -165,10 +165,22 @@ TableMaintenanceStatement ReadTableMaintenance(TokenStream& tokens) {
 BackupStatement ReadBackup(TokenStream& tokens) {
   BackupStatement statement{.is_restore = tokens.Is("RESTORE")};
   tokens.Advance();
-  tokens.Expect("DATABASE");
-  statement.database = tokens.ReadIdentifier();
+  if (statement.is_restore && tokens.Accept("TABLE")) {
+    const TableName table = ReadTableName(tokens);
+    statement.database = table.database;
+    statement.table = table.name;
+    statement.new_table = tokens.Accept("AS") ? tokens.ReadIdentifier() : table.name;
+  } else {
+    tokens.Expect("DATABASE");
+    statement.database = tokens.ReadIdentifier();
+  }
   tokens.Expect(statement.is_restore ? "FROM" : "TO");
   statement.name = tokens.ReadString();
+  if (statement.is_restore && tokens.Accept("UNTIL")) {
+    statement.replays_log = true;
+    if (!tokens.Accept("LATEST")) statement.until = tokens.ReadString();
+  }
+  statement.has_accounts = !statement.table && tokens.Accept("WITH ACCOUNTS");
   return statement;
 }
 

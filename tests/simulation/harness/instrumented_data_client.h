@@ -23,6 +23,7 @@ class InstrumentedDataClient final : public access::DataClient {
   uint64_t target_count() const { return target_count_; }
 
   uint32_t GetPartitionCount() const override { return client_->GetPartitionCount(); }
+  uint64_t ReadClock() override { return client_->ReadClock(); }
   std::unique_ptr<access::DataSession> CreateSession() override;
   access::ForcedRecovery* GetForcedRecovery() override { return client_->GetForcedRecovery(); }
   Status RaiseTableBarrier(access::TableVersion minimum,

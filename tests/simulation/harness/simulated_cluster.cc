@@ -93,6 +93,7 @@ SimulatedNode& SimulatedCluster::AddLeaf(bool is_spare) {
 }
 
 SimulatedNode& SimulatedCluster::AddNode(const std::string& name, NodeOptions options) {
+  options.server.storage = options_.server.storage;
   options.agent.shard_count = options_.shard_count;
   options.witness_log_limit = options_.witness_log_limit;
   for (const std::string host : {"aggregator-0", "aggregator-1", "leaf-0"}) {

@@ -41,7 +41,7 @@ SimulatedNode::SimulatedNode(simulated_io::Host* host, NodeOptions options, Task
   options_.agent.mysql_address = options_.server.listen_address =
       is_leaf() ? "" : GetMysqlAddress();
   options_.server.cluster_secret = kClusterSecret;
-  options_.server.backup_directory = fmt::format("{}/backups", kDataDirectory);
+  options_.server.storage.directory = fmt::format("{}/backups", kDataDirectory);
 }
 
 SimulatedNode::~SimulatedNode() { Kill(); }
@@ -118,7 +118,8 @@ Status SimulatedNode::OpenLeaf() {
                                                 : LoadAnyProgram,
                           .field_codec = kAnyFieldCodec,
                           .replication = options_.replication,
-                          .engine = options_.engine});
+                          .engine = options_.engine,
+                          .archive_storage = options_.server.storage});
 }
 
 void SimulatedNode::DestroyNode() {

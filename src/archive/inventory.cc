@@ -1,0 +1,62 @@
+#include "archive/inventory.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+#include <utility>
+
+namespace twinleaf::archive {
+
+Inventory::Inventory(std::vector<Run> runs) {
+  std::ranges::sort(runs, {}, [](const Run& run) {
+    return std::tuple(run.timeline(), run.first_lsn(), run.last_lsn());
+  });
+  for (Run& run : runs) {
+    std::vector<LogRange>& ranges = ranges_[run.partition()];
+    if (ranges.empty() || ranges.back().timeline != run.timeline() ||
+        ranges.back().last_lsn + 1 < run.first_lsn()) {
+      ranges.push_back({.timeline = run.timeline()});
+    }
+    LogRange& range = ranges.back();
+    if (run.last_lsn() <= range.last_lsn) continue;
+    if (run.has_expired_records()) range = {.timeline = run.timeline()};
+    range.last_lsn = run.last_lsn();
+    if (range.runs.empty() || !range.runs.front().has_expired_records()) {
+      range.start_timestamp = std::min(range.start_timestamp, run.start_timestamp());
+    }
+    if (run.closed_timestamp() > range.closed_timestamp) {
+      range.closed_timestamp = run.closed_timestamp();
+      range.closed_wall_time = run.closed_wall_time();
+    }
+    range.runs.push_back(std::move(run));
+  }
+}
+
+std::span<const LogRange> Inventory::GetRanges(PartitionId partition) const {
+  const auto entry = ranges_.find(partition);
+  return entry == ranges_.end() ? std::span<const LogRange>() : entry->second;
+}
+
+const LogRange* Inventory::FindRange(PartitionId partition, uint64_t timeline,
+                                     uint64_t timestamp) const {
+  for (const LogRange& range : std::views::reverse(GetRanges(partition))) {
+    if (range.timeline == timeline && range.start_timestamp <= timestamp) return &range;
+  }
+  return nullptr;
+}
+
+std::vector<TimestampRange> Inventory::ListCompleteRanges(uint32_t partition_count) const {
+  std::vector<TimestampRange> result = {{0, UINT64_MAX}};
+  for (PartitionId partition = 0; partition < partition_count; ++partition) {
+    for (const TimestampRange& common : std::exchange(result, {})) {
+      for (const LogRange& range : GetRanges(partition)) {
+        const TimestampRange overlap{std::max(common.start, range.start_timestamp),
+                                     std::min(common.end, range.closed_timestamp)};
+        if (overlap.start <= overlap.end) result.push_back(overlap);
+      }
+    }
+  }
+  return result;
+}
+
+}  // namespace twinleaf::archive

@@ -1,0 +1,153 @@
+#include "archive/log_object.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "access/compression.h"
+#include "base/bytes.h"
+#include "base/cluster_version.h"
+#include "base/errors.h"
+#include "transaction/log/record.h"
+
+namespace twinleaf::archive {
+namespace {
+
+constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kLogArchive>();
+// The format version, and the size and the checksum of the index.
+constexpr size_t kHeaderSize = 2 * sizeof(uint32_t) + sizeof(uint64_t);
+// Stands for the timestamp of the object that is being encoded.
+constexpr uint64_t kPendingTimestamp = UINT64_MAX;
+
+uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+StatusOr<std::string> ReadVerifiedBytes(io::File& file, uint64_t offset, uint64_t size,
+                                        uint64_t checksum) {
+  TL_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());
+  if (offset > file_size || size > file_size - offset) {
+    return MakeError(errors::kCorruption, "it is truncated");
+  }
+  TL_ASSIGN_OR_RETURN(std::string bytes, file.Read(offset, size));
+  if (ComputeChecksum(bytes) == checksum) return bytes;
+  return MakeError(errors::kCorruption, "the bytes at offset {} fail their checksum", offset);
+}
+
+}  // namespace
+
+void StreamEncoder::AddRecord(PartitionId partition, uint64_t timeline, Lsn lsn,
+                              std::string_view payload) {
+  std::vector<BufferedSection>& sections = sections_[partition];
+  if (sections.empty() || sections.back().next_lsn != lsn ||
+      sections.back().entry.timeline() != timeline) {
+    ObjectIndex::Section& entry = sections.emplace_back().entry;
+    entry.set_partition(partition);
+    entry.set_timeline(timeline);
+    entry.set_first_lsn(lsn);
+  }
+  sections.back().next_lsn = lsn + 1;
+  ByteWriter(&sections.back().records).WriteString(payload);
+  buffered_size_ += 1 + payload.size();
+}
+
+std::string StreamEncoder::FinishObject(uint64_t min_timestamp, uint64_t expiry_timestamp,
+                                        const topology::SchemaChangeAddress& last_schema_change) {
+  index_.set_previous_timestamp(index_.timestamp());
+  index_.set_timestamp(std::max(index_.timestamp() + 1, min_timestamp));
+  *index_.mutable_last_schema_change() = last_schema_change;
+  index_.clear_sections();
+  std::string body;
+  for (const auto& [partition, sections] : std::exchange(sections_, {})) {
+    for (const BufferedSection& section : sections) {
+      ExtendRun(section);
+      const size_t offset = body.size();
+      access::AppendCompressed(section.records, &body);
+      ObjectIndex::Section& entry = *index_.add_sections() = section.entry;
+      entry.set_stored_size(body.size() - offset);
+      entry.set_uncompressed_size(section.records.size());
+      entry.set_checksum(ComputeChecksum(std::string_view(body).substr(offset)));
+    }
+  }
+  buffered_size_ = 0;
+  for (Run& run : std::exchange(*index_.mutable_runs(), {})) {
+    run.set_first_object_timestamp(std::min(run.first_object_timestamp(), index_.timestamp()));
+    run.set_last_object_timestamp(std::min(run.last_object_timestamp(), index_.timestamp()));
+    if (run.last_object_timestamp() >= expiry_timestamp) *index_.add_runs() = std::move(run);
+  }
+  const std::string index = index_.SerializeAsString();
+  std::string object;
+  ByteWriter writer(&object);
+  writer.WriteFixed(kFormatVersion);
+  writer.WriteFixed(static_cast<uint32_t>(index.size()));
+  writer.WriteFixed(ComputeChecksum(index));
+  writer.WriteRaw(index);
+  writer.WriteRaw(body);
+  return object;
+}
+
+void StreamEncoder::ExtendRun(const BufferedSection& section) {
+  const ObjectIndex::Section& entry = section.entry;
+  auto& runs = *index_.mutable_runs();
+  const auto found = std::find_if(runs.begin(), runs.end(), [&](const Run& run) {
+    return run.partition() == entry.partition() && run.timeline() == entry.timeline() &&
+           run.last_lsn() + 1 == entry.first_lsn();
+  });
+  Run& run = found != runs.end() ? *found : *runs.Add();
+  if (run.first_lsn() == 0) {
+    run.set_partition(entry.partition());
+    run.set_timeline(entry.timeline());
+    run.set_first_lsn(entry.first_lsn());
+    run.set_start_timestamp(entry.first_lsn() == 1 ? 0 : UINT64_MAX);
+    run.set_first_object_timestamp(kPendingTimestamp);
+  }
+  run.set_last_lsn(section.next_lsn - 1);
+  run.set_last_object_timestamp(kPendingTimestamp);
+  for (ByteReader reader(section.records); !reader.empty();) {
+    const StatusOr<transaction::Record> record = transaction::DecodeRecord(reader.ReadString());
+    if (!record.ok()) continue;  // A restore reports it.
+    index_.set_timestamp(std::max(index_.timestamp(), record->timestamp));
+    if (record->ceiling != 0) {
+      run.set_start_timestamp(std::min(run.start_timestamp(), record->ceiling));
+    }
+    if (record->type == transaction::RecordType::kClose) {
+      run.set_closed_timestamp(record->timestamp);
+      run.set_closed_wall_time(record->wall_time);
+    }
+  }
+}
+
+StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition) {
+  TL_ASSIGN_OR_RETURN(const std::string header, file.Read(0, kHeaderSize));
+  ByteReader reader(header);
+  const auto version = reader.ReadFixed<uint32_t>();
+  const auto index_size = reader.ReadFixed<uint32_t>();
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  if (reader.ok() && version != kFormatVersion) {
+    return MakeError(errors::kUnsupported, "it has format version {}, expected {}", version,
+                     kFormatVersion);
+  }
+  TL_ASSIGN_OR_RETURN(const std::string index,
+                      ReadVerifiedBytes(file, kHeaderSize, index_size, checksum));
+  LogObject object;
+  if (!object.index.ParseFromString(index)) {
+    return MakeError(errors::kCorruption, "its index is malformed");
+  }
+  uint64_t end_offset = kHeaderSize + index_size;
+  for (const ObjectIndex::Section& entry : object.index.sections()) {
+    const uint64_t offset = std::exchange(end_offset, end_offset + entry.stored_size());
+    if (entry.partition() != partition) continue;
+    TL_ASSIGN_OR_RETURN(const std::string stored,
+                        ReadVerifiedBytes(file, offset, entry.stored_size(), entry.checksum()));
+    LogObject::Section section{entry.timeline(), entry.first_lsn()};
+    const bool is_plausible =
+        access::IsPlausibleUncompressedSize(stored, entry.uncompressed_size());
+    if (is_plausible) section.records.resize(entry.uncompressed_size());
+    if (!is_plausible || !access::Decompress(stored, section.records)) {
+      return MakeError(errors::kCorruption, "its section at offset {} is malformed", offset);
+    }
+    object.sections.push_back(std::move(section));
+  }
+  return object;
+}
+
+}  // namespace twinleaf::archive

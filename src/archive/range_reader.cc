@@ -1,0 +1,91 @@
+#include "archive/range_reader.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace twinleaf::archive {
+namespace {
+
+constexpr size_t kReadAheadObjectCount = 8;
+
+}  // namespace
+
+StatusOr<bool> RangeReader::Next() {
+  while (true) {
+    while (unread_records_.empty()) {
+      TL_ASSIGN_OR_RETURN(const bool has_section, OpenNextSection());
+      if (!has_section) return false;
+    }
+    payload_ = unread_records_.ReadString();
+    const Lsn lsn = first_unread_lsn_++;
+    if (!unread_records_.ok() || (lsn_ != 0 && lsn > lsn_ + 1)) return MakeMissingObjectError();
+    if (lsn <= lsn_) continue;
+    lsn_ = lsn;
+    return true;
+  }
+}
+
+StatusOr<bool> RangeReader::OpenNextSection() {
+  while (objects_.empty() || opened_section_count_ == objects_.front().sections.size()) {
+    opened_section_count_ = 0;
+    if (!objects_.empty()) objects_.pop_front();
+    if (!objects_.empty()) continue;
+    TL_ASSIGN_OR_RETURN(const bool has_objects, ReadNextObjects());
+    if (!has_objects) return false;
+  }
+  const LogObject::Section& section = objects_.front().sections[opened_section_count_++];
+  unread_records_ = ByteReader(section.records);
+  first_unread_lsn_ = section.first_lsn;
+  return true;
+}
+
+StatusOr<bool> RangeReader::ReadNextObjects() {
+  while (unread_timestamps_.empty()) {
+    if (opened_run_count_ == runs_.size()) return false;
+    TL_RETURN_IF_ERROR(OpenRun(runs_[opened_run_count_++]));
+  }
+  const Run& run = runs_[opened_run_count_ - 1];
+  objects_.resize(std::min(unread_timestamps_.size(), kReadAheadObjectCount));
+  TL_RETURN_IF_ERROR(
+      files_.location().RunOnWorkers(objects_.size(), [&](io::Disk& disk, size_t i) -> Status {
+        TL_ASSIGN_OR_RETURN(objects_[i], files_.ReadObject(disk, run.stream(),
+                                                           unread_timestamps_[i], run.partition()));
+        return OkStatus();
+      }));
+  for (LogObject& object : objects_) {
+    if (object.index.previous_timestamp() > max_previous_timestamp_)
+      return MakeMissingObjectError();
+    max_previous_timestamp_ = object.index.timestamp();
+    unread_timestamps_.pop_front();
+    std::erase_if(object.sections, [&](const LogObject::Section& section) {
+      return section.timeline != run.timeline() || section.first_lsn < run.first_lsn() ||
+             section.first_lsn > run.last_lsn();
+    });
+  }
+  return true;
+}
+
+Status RangeReader::OpenRun(const Run& run) {
+  const uint64_t first =
+      std::max(run.first_object_timestamp(), lsn_ == 0 ? start_timestamp_ + 1 : 1);
+  const uint64_t last = run.last_object_timestamp();
+  if (first > last) return OkStatus();
+  max_previous_timestamp_ = first - 1;
+  return files_.location().RunOnWorker([&](io::Disk&) -> Status {
+    TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> timestamps,
+                        files_.ListObjects(run.stream(), first, last));
+    if (timestamps.empty() || timestamps.back() != last) return MakeMissingObjectError();
+    unread_timestamps_.assign(timestamps.begin(), timestamps.end());
+    return OkStatus();
+  });
+}
+
+Status RangeReader::MakeMissingObjectError() const {
+  const Run& run = runs_[opened_run_count_ - 1];
+  return MakeError(errors::kCorruption,
+                   "Log archive '{}' lacks an object of {} that partition {} needs",
+                   files_.location().name(), run.stream(), run.partition());
+}
+
+}  // namespace twinleaf::archive

@@ -1,0 +1,77 @@
+#ifndef TWINLEAF_ARCHIVE_STREAM_WRITER_H_
+#define TWINLEAF_ARCHIVE_STREAM_WRITER_H_
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "archive/archive_files.h"
+#include "archive/statistics.h"
+#include "replication/replicated_log.h"
+#include "storage/log/committed_log_reader.h"
+#include "topology/control_client.h"
+
+namespace twinleaf::archive {
+
+// What one leaf thread lends to its archiver. None of the pointers is owned or null.
+struct ShardResources {
+  io::Environment environment;
+  ShardIndex shard = 0;
+  topology::ControlClient* control = nullptr;
+  replication::ReplicatedLog* log = nullptr;
+  StorageOptions storage;
+  Statistics* statistics = nullptr;
+};
+
+// Copies the committed records of one leaf thread's primaries from its log to a new stream. It only
+// reads the log, so it delays no write. It needs no fence, because all copies of a committed record
+// are equal.
+class StreamWriter {
+ public:
+  // `resources` must outlive this object. `start_wall_time` is that of the archive's activation.
+  StreamWriter(const ShardResources& resources, uint64_t start_wall_time)
+      : resources_(resources), start_wall_time_(start_wall_time) {}
+
+  // Call it for each version of the map, also while ArchiveNewRecords() waits.
+  void UpdatePartitions();
+
+  // Archives all that has committed so far. After an error, the next call continues. Needs a fiber.
+  Status ArchiveNewRecords(const ArchiveFiles& files, uint64_t expiry_timestamp);
+
+  bool IsPrimary(PartitionId id) const {
+    return partitions_.contains(id) && partitions_.at(id).is_primary;
+  }
+  // Returns the lowest archived timestamp of its partitions, or the maximum if it has none.
+  uint64_t GetArchivedTimestamp() const;
+
+ private:
+  struct Progress {
+    uint64_t timeline = 0;
+    // A former primary archives the rest of its records, which its successor may lack.
+    bool is_primary = true;
+    bool is_resumed = false;
+    Lsn read_lsn = 0;
+    uint64_t closed_timestamp = 0;
+    uint64_t closed_wall_time = 0;
+  };
+
+  // Finds where each new partition ends in the archive, and opens a reader from there.
+  Status ResumePartitions(const ArchiveFiles& files);
+  void AddRecord(const storage::CommittedRecord& record);
+  Status WriteObject(const ArchiveFiles& files, uint64_t expiry_timestamp);
+
+  const ShardResources& resources_;
+  const uint64_t start_wall_time_;
+  const uint64_t stream_id_ = (*resources_.environment.random)();
+  std::map<PartitionId, Progress> partitions_;
+  std::shared_ptr<storage::CommittedLogReader> reader_;
+  std::vector<PartitionId> read_partitions_;
+  StreamEncoder encoder_;
+  std::string unwritten_object_;
+};
+
+}  // namespace twinleaf::archive
+
+#endif  // TWINLEAF_ARCHIVE_STREAM_WRITER_H_

@@ -1,0 +1,32 @@
+#include "ddl/backup/log_archive.h"
+
+#include <chrono>
+
+#include "io/fiber.h"
+#include "types/temporal.h"
+
+namespace twinleaf::ddl {
+
+StatusOr<archive::Inventory> WaitForInventory(
+    const Resources& resources, const archive::ArchiveFiles& files,
+    absl::FunctionRef<Status()> check_interrupt,
+    absl::FunctionRef<bool(const archive::Inventory&)> is_sufficient) {
+  const io::Clock& clock = *resources.environment.clock;
+  const MonotonicTime deadline = clock.GetMonotonicTime() + std::chrono::seconds(20);
+  while (true) {
+    TL_ASSIGN_OR_RETURN(archive::Inventory inventory, files.ReadInventory());
+    if (is_sufficient(inventory) || clock.GetMonotonicTime() > deadline) return inventory;
+    TL_RETURN_IF_ERROR(check_interrupt());
+    io::SleepFiber(std::chrono::milliseconds(250));
+  }
+}
+
+std::string FormatTimestamp(uint64_t timestamp, const TimeZone& time_zone) {
+  const DateTime utc =
+      DateTime::FromEpochMicroseconds(static_cast<int64_t>(timestamp)).value_or(DateTime{});
+  std::string text;
+  AppendDateTime(time_zone.ConvertToLocal(utc), kMaxFractionalDigits, &text);
+  return text;
+}
+
+}  // namespace twinleaf::ddl

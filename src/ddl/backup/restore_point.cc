@@ -1,0 +1,215 @@
+#include "ddl/backup/restore_point.h"
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "archive/settings.h"
+#include "base/errors.h"
+#include "ddl/backup/log_archive.h"
+#include "ddl/definitions/table_editor.h"
+#include "ddl/names.h"
+#include "topology/change_log_state.h"
+#include "types/temporal.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using catalog::SchemaState;
+using SequenceValues = std::map<catalog::StorageId, uint64_t>;
+
+StatusOr<uint64_t> ParseTimestamp(const std::string& text, const TimeZone& time_zone) {
+  const std::optional<ParsedDateTime> parsed = ParseDateTime(text);
+  if (!parsed || parsed->has_trailing_text || !parsed->value.IsValid() ||
+      parsed->value.HasZeroPart()) {
+    return MakeError(errors::kInvalidArgument, "Incorrect DATETIME value for UNTIL: '{}'", text);
+  }
+  const DateTime value =
+      parsed->utc_offset_seconds ? parsed->value : time_zone.ConvertToUtc(parsed->value);
+  return std::max<int64_t>(0, value.ToEpochMicroseconds() -
+                                  parsed->utc_offset_seconds.value_or(0) * kMicrosecondsPerSecond);
+}
+
+// How far the archive continues a backup.
+struct LogEnd {
+  uint64_t timestamp = UINT64_MAX;
+  PartitionId partition = 0;  // One whose log ends there.
+  bool is_gap = false;
+};
+
+LogEnd FindLogEnd(const archive::Inventory& inventory, const ArchivePosition& position) {
+  LogEnd end;
+  PartitionId id = 0;
+  for (const uint64_t timeline : position.timelines()) {
+    const archive::LogRange* range = inventory.FindRange(id, timeline, position.start_timestamp());
+    if (range == nullptr) return {0, id, true};
+    if (range->closed_timestamp < end.timestamp) {
+      end = {range->closed_timestamp, id, range != &inventory.GetRanges(id).back()};
+    }
+    ++id;
+  }
+  return end;
+}
+
+// Returns the last schema change up to `timestamp` that is known to have taken effect.
+topology::SchemaChangeAddress FindLastSchemaChange(std::span<const TaskReport> reports,
+                                                   uint64_t timestamp) {
+  std::set<std::string> effective_keys;
+  for (const TaskReport& report : reports) {
+    const auto& keys = report.log().effective_schema_change_keys();
+    effective_keys.insert(keys.begin(), keys.end());
+  }
+  topology::SchemaChangeAddress last;
+  for (const TaskReport& report : reports) {
+    for (const LogSummary::SchemaChangeAttempt& attempt : report.log().schema_change_attempts()) {
+      const topology::SchemaChangeAddress& address = attempt.change().address();
+      if (attempt.timestamp() <= timestamp && address.sequence_number() > last.sequence_number() &&
+          effective_keys.contains(topology::MakeSchemaChangeKey(address))) {
+        last = address;
+      }
+    }
+  }
+  return last;
+}
+
+SequenceValues CollectSequenceValues(const catalog::Database& backup,
+                                     std::span<const TaskReport> reports) {
+  SequenceValues values;
+  for (const auto& [name, table] : backup.tables) {
+    if (const std::optional<uint32_t> position = table->FindAutoIncrementColumn()) {
+      values[table->columns[*position].sequence_id] = table->auto_increment_start;
+    }
+  }
+  for (const TaskReport& report : reports) {
+    for (const auto& [id, value] : report.log().sequence_values()) {
+      values[id] = std::max(values[id], value);
+    }
+  }
+  return values;
+}
+
+// Removes what only a running schema change or load needs.
+void RemoveTransitionalParts(catalog::Table& table) {
+  const auto is_transitional = [](const auto& part) { return part.state != SchemaState::kPublic; };
+  std::erase_if(table.foreign_keys, is_transitional);
+  std::erase_if(table.checks, is_transitional);
+  std::erase_if(table.indexes, [&](const catalog::Index& index) {
+    return is_transitional(index) && (index.is_hidden || !index.has_duplicates);
+  });
+  // They follow all other columns.
+  while (IsInternalName(table.columns.back().name) &&
+         !IsKeyColumn(table, table.columns.size() - 1)) {
+    table.columns.pop_back();
+  }
+  table.lock.reset();
+  table.change_settings.reset();
+  table.pending_cutover = catalog::PendingCutover::kNone;
+}
+
+}  // namespace
+
+Status LocateRestorePoint(const std::optional<std::string>& until, const OwnedJob& job,
+                          TaskContext& context, std::span<BackupTask> tasks,
+                          StatementResult& result) {
+  const Resources& resources = job.resources();
+  const TimeZone& time_zone = job.session().time_zone;
+  const ArchivePosition& position = context.archive_position();
+  const std::string& archive_name = position.settings().location();
+  if (archive_name.empty()) {
+    return MakeError(errors::kInvalidArgument,
+                     "UNTIL needs a backup that was made while log_archive was set, unlike '{}'",
+                     context.backup_name());
+  }
+  const uint64_t now = resources.data_client->ReadClock();
+  uint64_t timestamp = now;
+  if (until.has_value()) {
+    TL_ASSIGN_OR_RETURN(timestamp, ParseTimestamp(*until, time_zone));
+    if (timestamp < position.end_wall_time()) {
+      return MakeError(errors::kInvalidArgument, "Backup '{}' is from {}, which is after UNTIL",
+                       context.backup_name(), FormatTimestamp(position.end_wall_time(), time_zone));
+    }
+    timestamp = std::max(timestamp, position.end_timestamp());
+  }
+  TL_ASSIGN_OR_RETURN(
+      const archive::ArchiveFiles files,
+      archive::ArchiveFiles::Locate(resources.environment, resources.storage, position.settings()));
+  const bool can_grow =
+      timestamp <= now + kMicrosecondsPerSecond &&
+      archive::ReadSettings(resources.control_client->GetMap()->state().catalog()).id() ==
+          position.settings().id();
+  LogEnd end;
+  TL_ASSIGN_OR_RETURN(const archive::Inventory inventory,
+                      WaitForInventory(
+                          resources, files, [&] { return job.CheckInterrupt(); },
+                          [&](const archive::Inventory& candidate) {
+                            end = FindLogEnd(candidate, position);
+                            return end.timestamp >= timestamp || end.is_gap || !can_grow;
+                          }));
+  if (end.timestamp < position.end_timestamp()) {
+    return MakeError(errors::kInvalidArgument,
+                     "Log archive '{}' lacks the log of partition {} from the time of backup '{}'",
+                     archive_name, end.partition, context.backup_name());
+  }
+  Status end_status = MakeError(errors::kInvalidArgument, "Log archive '{}' {} {}, in partition {}",
+                                archive_name, end.is_gap ? "has a gap after" : "ends at",
+                                FormatTimestamp(end.timestamp, time_zone), end.partition);
+  if (until.has_value() && timestamp > end.timestamp) return end_status;
+  if (!until.has_value() && end.is_gap) result.warnings.push_back(end_status);
+  context.set_until_timestamp(until.has_value() ? timestamp : end.timestamp);
+  for (BackupTask& task : tasks) {
+    const uint64_t timeline = position.timelines(static_cast<int>(task.partition()));
+    const std::vector<archive::Run>& runs =
+        inventory.FindRange(task.partition(), timeline, position.start_timestamp())->runs;
+    task.mutable_runs()->Assign(runs.begin(), runs.end());
+  }
+  return OkStatus();
+}
+
+void AdjustRestorePoint(std::span<const TaskReport> reports, TaskContext& context) {
+  uint64_t closed_timestamp = UINT64_MAX;
+  for (const TaskReport& report : reports) {
+    closed_timestamp = std::min(closed_timestamp, report.log().closed_timestamp());
+  }
+  context.set_until_timestamp(std::max(context.until_timestamp(), closed_timestamp));
+}
+
+StatusOr<catalog::Database> RebuildDefinitions(const catalog::Database& database,
+                                               const Manifest& manifest, uint64_t until_timestamp,
+                                               std::span<const TaskReport> reports) {
+  topology::CatalogState state;
+  *state.mutable_entries() = manifest.catalog_entries();
+  state.mutable_entries()->insert(manifest.replay_entries().begin(),
+                                  manifest.replay_entries().end());
+  std::vector<topology::SchemaChange> attempts;
+  for (const TaskReport& report : reports) {
+    for (const auto& attempt : report.log().schema_change_attempts()) {
+      attempts.push_back(attempt.change());
+    }
+  }
+  TL_RETURN_IF_ERROR(topology::ApplySchemaChanges(
+      attempts, FindLastSchemaChange(reports, until_timestamp), state));
+  TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog, catalog::Catalog::Decode(state));
+  if (catalog->FindDatabase(database.name) == nullptr) {
+    return MakeError(errors::kUnknownDatabase,
+                     "Database '{}' had been dropped at the time of UNTIL", database.name);
+  }
+  catalog::Database result = *catalog->FindDatabase(database.name);
+  std::erase_if(result.tables,
+                [](const auto& entry) { return IsUnfinishedTableName(entry.first); });
+  SequenceValues sequence_values = CollectSequenceValues(database, reports);
+  for (auto& [name, pointer] : result.tables) {
+    catalog::Table table = *pointer;
+    RemoveTransitionalParts(table);
+    if (const std::optional<uint32_t> position = table.FindAutoIncrementColumn()) {
+      table.auto_increment_start = std::max(table.auto_increment_start,
+                                            sequence_values[table.columns[*position].sequence_id]);
+    }
+    pointer = std::make_shared<catalog::Table>(std::move(table));
+  }
+  return result;
+}
+
+}  // namespace twinleaf::ddl

@@ -1,0 +1,115 @@
+"""The log archive and point-in-time recovery, with a real S3 server and with a directory."""
+
+import random
+import re
+import signal
+import urllib.request
+
+from tests.cluster.harness import HOST, Marketplace, create_large_table, query, wait_until
+from tests.cluster.operations.test_backup import get_error
+from tests.cluster.s3_server import ACCESS_KEY, BUCKET, SECRET_KEY
+from tests.cluster.schema.test_schema_changes import LOAD_OPTIONS
+
+ARCHIVE = f"s3://{BUCKET}/cluster/log"
+BACKUP = f"s3://{BUCKET}/cluster/base"
+
+
+def read_time(connection):
+    return query(connection, "SELECT NOW(6)")[0][0]
+
+
+def wait_until_archived(connection):
+    now = read_time(connection)
+    wait_until(lambda: query(connection, "SHOW LOG ARCHIVE")[-1][2] >= str(now), "the archive")
+    return now
+
+
+def sum_metric(cluster, name):
+    """Adds the values of the two leaves of a cluster that has one aggregator."""
+    total = 0
+    for port in (cluster.base_port + 5, cluster.base_port + 6):
+        with urllib.request.urlopen(f"http://{HOST}:{port}/metrics") as response:
+            total += float(re.search(rf"(?m)^twinleaf_{name} (.*)$", response.read().decode())[1])
+    return total
+
+
+def test_new_cluster_restores_moments_of_a_loaded_and_failing_one(s3_server, start_cluster):
+    source = start_cluster(threads=2, partitions=8)
+    marketplace = Marketplace(source, ports=source.mysql_ports[1:])
+    with source.connect(1) as connection:
+        query(connection, f"SET GLOBAL log_archive = '{ARCHIVE}'")
+        marketplace.load()
+        run = marketplace.start_run(*LOAD_OPTIONS)
+        query(connection, f"BACKUP DATABASE marketplace TO '{BACKUP}'")
+        wait_until_archived(connection)
+        source.kill_node("leaf-2")
+        failure_time = read_time(connection)
+        source.kill_node("aggregator-0")
+        wait_until_archived(connection)
+        marketplace.finish_run(run, interrupt=True)
+        wait_until_archived(connection)
+        wait_until_archived(connection)
+        assert len(query(connection, "SHOW LOG ARCHIVE")) == 1
+    source.stop()
+
+    target = start_cluster(aggregators=1, threads=2, leaves=2, partitions=3)
+    with target.connect() as connection:
+        query(connection, f"RESTORE DATABASE marketplace FROM '{BACKUP}' UNTIL '{failure_time}'")
+        # With an empty ledger, this checks the invariants that span tables and partitions.
+        (target.directory / "ledger").mkdir()
+        Marketplace(target).verify()
+        query(connection, "DROP DATABASE marketplace")
+        query(connection, f"RESTORE DATABASE marketplace FROM '{BACKUP}' UNTIL LATEST")
+    # The source's ledger has every acknowledged write.
+    Marketplace(source, ports=target.mysql_ports).verify()
+
+
+def test_stalled_s3_server_delays_no_write_and_loses_nothing(s3_server, start_cluster):
+    cluster = start_cluster(aggregators=1, threads=1, leaves=2, partitions=1)
+    checksum = "SELECT COUNT(*), SUM(CRC32(data)) FROM {}.t"
+    with cluster.connect() as connection:
+        assert "NoSuchBucket" in get_error(connection, "SET GLOBAL log_archive = 's3://none/a'")[1]
+        query(connection, f"SET GLOBAL log_archive = '{ARCHIVE}'")
+        query(connection, "CREATE DATABASE d")
+        query(connection, "CREATE TABLE d.t (id INT PRIMARY KEY, data LONGBLOB)")
+        # The backup's file needs a multipart upload.
+        for index in range(4):
+            data = random.Random(index).randbytes(3 << 20)
+            query(connection, "INSERT INTO d.t VALUES (%s, UNHEX(%s))", (index, data.hex()))
+        query(connection, f"BACKUP DATABASE d TO '{BACKUP}'")
+        assert "already exists" in get_error(connection, f"BACKUP DATABASE d TO '{BACKUP}'")[1]
+
+        s3_server.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: sum_metric(cluster, "log_archive_lag_seconds") > 3, "the lag to grow")
+        query(connection, "UPDATE d.t SET data = CONCAT(data, id)")
+        s3_server.stop()
+        wait_until(lambda: sum_metric(cluster, "log_archive_failures_total"), "a failed upload")
+        query(connection, "DELETE FROM d.t WHERE id = 1")
+        s3_server.start()
+        query(connection, f"RESTORE DATABASE copy FROM '{BACKUP}' UNTIL LATEST")
+        assert query(connection, checksum.format("copy")) == query(connection, checksum.format("d"))
+
+    s3_server.credentials_file.write_text(f"{ACCESS_KEY}:wrong-{SECRET_KEY}")
+    cluster.relaunch_node("aggregator-0")
+    with cluster.connect() as connection:
+        message = get_error(connection, "SHOW LOG ARCHIVE")[1]
+        assert "SignatureDoesNotMatch" in message
+        texts = [message, str(query(connection, "SHOW GLOBAL VARIABLES"))]
+    for text in texts + [path.read_text() for path in cluster.directory.glob("*.log")]:
+        assert ACCESS_KEY not in text
+        assert SECRET_KEY not in text
+
+
+def test_directory_archive_undoes_a_wrong_delete(start_cluster):
+    cluster = start_cluster(aggregators=1, threads=1, leaves=2, partitions=4)
+    with cluster.connect() as connection:
+        query(connection, "SET GLOBAL log_archive = 'log'")
+        query(connection, "SET time_zone = '+05:30'")
+        query(connection, "CREATE DATABASE d")
+        query(connection, "BACKUP DATABASE d TO 'base'")
+        query(connection, "USE d")
+        create_large_table(connection, 1 << 12)
+        time = wait_until_archived(connection)
+        query(connection, "DELETE FROM t")
+        query(connection, f"RESTORE TABLE t AS earlier FROM 'base' UNTIL '{time}'")
+        assert query(connection, "SELECT COUNT(*) FROM earlier") == [(1 << 12,)]

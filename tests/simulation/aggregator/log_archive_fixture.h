@@ -1,0 +1,117 @@
+#ifndef TWINLEAF_TESTS_SIMULATION_AGGREGATOR_LOG_ARCHIVE_FIXTURE_H_
+#define TWINLEAF_TESTS_SIMULATION_AGGREGATOR_LOG_ARCHIVE_FIXTURE_H_
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "tests/simulation/aggregator/cluster_fixture.h"
+#include "tests/support/simulated_io/simulated_bucket.h"
+
+namespace twinleaf::aggregator {
+
+// A cluster that archives its logs, with a bank whose balances are counters.
+class LogArchiveFixture : public ClusterFixture {
+ protected:
+  void StartArchivedCluster(simulation::ClusterOptions options) {
+    options.server.storage.s3_disk = bucket_;
+    StartSqlCluster(options);
+    Execute("SET GLOBAL log_archive = 's3://bucket/log'");
+  }
+
+  void TearDown() override {
+    transfer_fibers_.reset();
+    ClusterFixture::TearDown();
+  }
+
+  void CreateBank() {
+    Execute("CREATE TABLE accounts (id INT PRIMARY KEY, balance BIGINT NOT NULL)");
+    Execute(
+        "CREATE TABLE transfers (id INT PRIMARY KEY, source INT, target INT, amount INT, GLOBAL "
+        "KEY (amount))");
+    Execute("INSERT INTO accounts VALUES (0, 0), (1, 0), (2, 0), (3, 0)");
+  }
+
+  // Runs concurrent transfers through all aggregators but the first, until StopTransfers().
+  void StartTransfers(Duration max_pause) {
+    are_transfers_stopped_ = false;
+    transfer_fibers_.emplace(cluster_->client_environment().loop);
+    cluster_->client_environment().loop->Post([this, max_pause] {
+      for (const int index : {1, 2, 1, 2}) {
+        transfer_fibers_->Start([this, index, max_pause] { RunTransfers(index, max_pause); });
+      }
+    });
+  }
+
+  void StopTransfers() {
+    are_transfers_stopped_ = true;
+    EXPECT_TRUE(cluster_->WaitUntil([this] { return transfer_fibers_->size() == 0; }));
+  }
+
+  // Returns the ids of the accounts whose balances differ from their transfers.
+  std::string ListWrongBalances(std::string_view database) {
+    return Query(fmt::format(
+        "SELECT id FROM {0}.accounts a WHERE balance <> (SELECT COALESCE(SUM(amount * ((target = "
+        "a.id) - (source = a.id))), 0) FROM {0}.transfers)",
+        database));
+  }
+
+  // In microseconds since 1970.
+  int64_t ReadTime() {
+    return std::stoll(Query("SELECT CAST(UNIX_TIMESTAMP(NOW(6)) * 1000000 AS SIGNED)"));
+  }
+
+  std::string FormatTime(int64_t time) {
+    return Query(fmt::format("SELECT FROM_UNIXTIME({}.{:06})", time / 1000000, time % 1000000));
+  }
+
+  // Replaces the database `copy`, and returns the answer.
+  std::string RestoreCopy(int64_t time, std::string_view backup = "base") {
+    Execute("DROP DATABASE IF EXISTS copy");
+    return Query(fmt::format("RESTORE DATABASE copy FROM 's3://bucket/{}' UNTIL '{}'", backup,
+                             FormatTime(time)));
+  }
+
+  std::shared_ptr<simulated_io::SimulatedBucket> bucket_ =
+      std::make_shared<simulated_io::SimulatedBucket>();
+  int acknowledged_transfer_count_ = 0;
+  int started_transfer_count_ = 0;
+
+ private:
+  void RunTransfers(int aggregator_index, Duration max_pause) {
+    const std::unique_ptr<TestClient> client = Connect(aggregator_index);
+    auto& random = *cluster_->client_environment().random;
+    const auto execute = [&](const std::string& text) {
+      return client->Query(text).starts_with("OK");
+    };
+    const auto add_to_balance = [&](uint64_t id, int amount) {
+      return execute(
+          fmt::format("UPDATE accounts SET balance = balance + {} WHERE id = {}", amount, id));
+    };
+    while (!are_transfers_stopped_) {
+      const uint64_t source = random() % 2;
+      const uint64_t target = 2 + random() % 2;
+      const int id = ++started_transfer_count_;
+      const bool is_committed =
+          execute("BEGIN") && add_to_balance(source, -id) && add_to_balance(target, id) &&
+          execute(fmt::format("INSERT INTO transfers VALUES ({0}, {1}, {2}, {0})", id, source,
+                              target)) &&
+          execute("COMMIT");
+      acknowledged_transfer_count_ += is_committed ? 1 : 0;
+      if (!is_committed) execute("ROLLBACK");
+      io::SleepFiber(Duration(random() % max_pause.count()));
+    }
+  }
+
+  std::optional<io::FiberGroup> transfer_fibers_;
+  bool are_transfers_stopped_ = false;
+};
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_TESTS_SIMULATION_AGGREGATOR_LOG_ARCHIVE_FIXTURE_H_

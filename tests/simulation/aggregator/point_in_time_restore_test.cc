@@ -1,0 +1,314 @@
+// RESTORE ... UNTIL gives a consistent state at every archived moment, and refuses all others.
+
+#include <string>
+#include <vector>
+
+#include "tests/simulation/aggregator/log_archive_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AnyOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class PointInTimeRestoreTest : public LogArchiveFixture {
+ protected:
+  void StartSmallCluster() {
+    StartArchivedCluster({.leaf_count = 2,
+                          .partition_count = 2,
+                          .replication = {.log_retention_size = 64 << 20},
+                          .engine = {.max_unstaged_size = 16 << 10, .staged_part_size = 4 << 10}});
+  }
+
+  void BackUp(std::string_view name = "base") {
+    Execute(fmt::format("BACKUP DATABASE shop TO 's3://bucket/{}'", name));
+  }
+
+  // Returns the columns, the indexes and the rows of all tables and views.
+  std::string DumpDatabase(std::string_view database) {
+    std::string dump;
+    for (const char* source : {"column_type FROM information_schema.columns",
+                               "index_name FROM information_schema.statistics"}) {
+      dump += Query(fmt::format(
+          "SELECT table_name, column_name, {} WHERE table_schema = '{}' ORDER BY 1, 2, 3", source,
+          database));
+    }
+    Query(fmt::format("SHOW TABLES FROM {}", database));
+    for (const TestClient::TextRow& row : std::vector(client_->rows().value())) {
+      const std::string rows =
+          Query(fmt::format("SELECT * FROM {}.{} ORDER BY 1", database, row[0].value()));
+      dump += fmt::format(" {} rows, hash {}", client_->rows().value().size(),
+                          std::hash<std::string>()(rows));
+    }
+    return dump;
+  }
+
+  // Restores moments during `statement`. Each must show either all of its effects or none.
+  void ExpectAtomicRestores(const std::string& statement, int moment_count = 6) {
+    SCOPED_TRACE(statement);
+    const std::string before = DumpDatabase("shop");
+    const int64_t start_time = ReadTime();
+    Execute(statement);
+    const int64_t duration = ReadTime() - start_time;
+    const std::string after = DumpDatabase("shop");
+    for (int i = 0; i < moment_count; ++i) {
+      ASSERT_THAT(RestoreCopy(start_time + duration * i / moment_count), StartsWith("OK"));
+      EXPECT_THAT(DumpDatabase("copy"), AnyOf(before, i == 0 ? before : after));
+    }
+    ASSERT_THAT(RestoreCopy(ReadTime()), StartsWith("OK"));
+    EXPECT_EQ(DumpDatabase("copy"), after);
+  }
+
+  size_t CountArchivedRanges() {
+    Query("SHOW LOG ARCHIVE");
+    return client_->rows().value().size();
+  }
+};
+
+TEST_F(PointInTimeRestoreTest, ConcurrentIncrementsAreRestoredInCommitOrder) {
+  StartArchivedCluster({.partition_count = 4});
+  CreateBank();
+  StartTransfers(1ms);
+  cluster_->RunFor(100ms);
+  BackUp();
+  const int64_t start_time = ReadTime();
+  cluster_->RunFor(300ms);
+  StopTransfers();
+  int transfer_count = 0;
+  for (int64_t offset = 50'000; offset < 250'000; offset += 10'007) {
+    ASSERT_THAT(RestoreCopy(start_time + offset), StartsWith("OK"));
+    EXPECT_EQ(ListWrongBalances("copy"), "");
+    const int previous_count = transfer_count;
+    transfer_count = std::stoi(Query("SELECT COUNT(*) FROM copy.transfers"));
+    EXPECT_GE(transfer_count, previous_count);
+  }
+  EXPECT_GT(transfer_count, 0);
+  EXPECT_LT(transfer_count, acknowledged_transfer_count_);
+}
+
+TEST_F(PointInTimeRestoreTest, FailoversAndMovesLeaveNoGapEvenWhileTheBucketIsUnreachable) {
+  StartArchivedCluster({.leaf_count = 2, .partition_count = 4});
+  CreateBank();
+  BackUp();
+  StartTransfers(400ms);
+  std::vector<int64_t> times;
+  const auto pass_time = [&] {
+    times.push_back(ReadTime());
+    cluster_->RunFor(1500ms);
+  };
+  for (const bool is_reachable : {true, false}) {
+    bucket_->SetReachable(is_reachable);
+    const int earlier_count = acknowledged_transfer_count_;
+    pass_time();
+    EXPECT_GT(acknowledged_transfer_count_, earlier_count);
+    for (simulation::SimulatedNode* node : {&cluster_->GetLeaf(0), &cluster_->GetAggregator(0)}) {
+      node->LosePower();
+      pass_time();
+      cluster_->StartNode(*node);
+      ASSERT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+    }
+    for (int i = 0; i < 2; ++i) cluster_->StartNode(cluster_->AddLeaf(/*is_spare=*/false));
+    pass_time();
+    Execute("REBALANCE PARTITIONS");
+    pass_time();
+  }
+  bucket_->SetReachable(true);
+  StopTransfers();
+  cluster_->RunFor(3s);
+  pass_time();
+  EXPECT_EQ(CountArchivedRanges(), 1);
+  for (const int64_t time : times) {
+    ASSERT_THAT(RestoreCopy(time), StartsWith("OK"));
+    EXPECT_EQ(ListWrongBalances("copy"), "");
+  }
+  EXPECT_EQ(DumpDatabase("copy"), DumpDatabase("shop"));
+}
+
+TEST_F(PointInTimeRestoreTest, SchemaChangesAreAtomic) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT, a INT NOT NULL, b TEXT)");
+  Execute("INSERT INTO t VALUES (1, 10, 'x'), (2, 20, 'y'), (3, 30, 'z'), (4, 40, NULL)");
+  BackUp();
+  for (const char* statement :
+       {"ALTER TABLE t ADD PRIMARY KEY (id)", "ALTER TABLE t MODIFY a VARCHAR(9) NOT NULL",
+        "ALTER TABLE t ADD c INT DEFAULT 7, DROP b, ADD UNIQUE (a)",
+        "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (a)", "CREATE TABLE u AS SELECT * FROM t",
+        "RENAME TABLE u TO w", "TRUNCATE t", "CREATE VIEW v AS SELECT id FROM w", "DROP TABLE t",
+        "RESTORE TABLE t FROM 's3://bucket/base'"}) {
+    ExpectAtomicRestores(statement);
+  }
+}
+
+TEST_F(PointInTimeRestoreTest, LoadsAndLargeTransactionsAreAtomic) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a MEDIUMTEXT)");
+  Execute("CREATE REFERENCE TABLE r (id INT PRIMARY KEY)");
+  BackUp();
+  ExpectAtomicRestores("INSERT INTO r VALUES (1), (2), (3), (4), (5)", 2);
+  ExpectAtomicRestores("INSERT INTO t SELECT -id, REPEAT(id, 30000) FROM r");
+  std::string file;
+  for (int id = 0; id < 1000; ++id) file += fmt::format("{}\t{:20000}\n", id, id);
+  client_->SetLocalFile(file);
+  ExpectAtomicRestores("LOAD DATA LOCAL INFILE 'f' INTO TABLE t (id, @text) SET a = TRIM(@text)",
+                       20);
+  EXPECT_THAT(Query("SHOW SCHEMA JOBS"), HasSubstr("LOAD DATA"));
+  ExpectAtomicRestores("DELETE FROM t WHERE id % 3 = 0", 2);
+}
+
+TEST_F(PointInTimeRestoreTest, TableIsRestoredBesideTheOriginalOrAfterItsDrop) {
+  StartSmallCluster();
+  Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
+  Execute(
+      "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, p INT, FOREIGN KEY (p) REFERENCES parent "
+      "(id))");
+  BackUp();
+  Execute("INSERT INTO parent VALUES (1), (2)");
+  Execute("INSERT INTO t (p) VALUES (1), (2)");
+  const std::string deleted_id = Query("SELECT MAX(id) FROM t");
+  Execute("DELETE FROM t WHERE p = 2");
+  cluster_->RunFor(1s);
+  const std::string source =
+      fmt::format("FROM 's3://bucket/base' UNTIL '{}'", FormatTime(ReadTime()));
+  Execute("DELETE FROM t");
+  Execute("DELETE FROM parent");
+  EXPECT_THAT(Query("RESTORE TABLE t " + source), StartsWith("ERROR 1050"));
+  EXPECT_THAT(Query("RESTORE TABLE missing " + source), StartsWith("ERROR 1146"));
+  EXPECT_EQ(Query("RESTORE TABLE shop.t AS earlier " + source), "OK 1");
+  Execute("INSERT INTO earlier (p) VALUES (9)");
+  EXPECT_EQ(Query("SELECT p, id > " + deleted_id + " FROM earlier ORDER BY p"), "1,0;9,1");
+  Execute("DROP TABLE t");
+  EXPECT_EQ(Query("RESTORE TABLE t " + source), "OK 1");
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("1452"));
+  EXPECT_THAT(Query("INSERT INTO t (p) VALUES (9)"), StartsWith("ERROR 1452"));
+}
+
+TEST_F(PointInTimeRestoreTest, TimesAreThoseOfTheWallClocksAfterAClockJump) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  cluster_->GetAggregator(2).host().ShiftWallClock(1h);
+  Execute("INSERT INTO t VALUES (1), (2), (3)");
+  cluster_->GetAggregator(2).host().ShiftWallClock(-1h);
+  BackUp();
+  Execute("INSERT INTO t VALUES (4), (5), (6)");
+  cluster_->RunFor(2s);
+  const int64_t time = ReadTime();
+  Execute("DELETE FROM t");
+  EXPECT_EQ(RestoreCopy(time), "OK 6");
+}
+
+TEST_F(PointInTimeRestoreTest, GapIsReportedAndNeverCrossed) {
+  simulation::ClusterOptions options{.leaf_count = 2, .partition_count = 2};
+  options.replication.log_retention_size = 0;
+  StartArchivedCluster(options);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a TEXT)");
+  BackUp();
+  Execute("INSERT INTO t VALUES (0, '')");
+  cluster_->RunFor(3s);
+  bucket_->SetReachable(false);
+  for (int id = 1; id < 30; ++id) {
+    Execute(fmt::format("INSERT INTO t VALUES ({}, REPEAT('x', 30000))", id));
+    cluster_->RunFor(200ms);
+  }
+  bucket_->SetReachable(true);
+  cluster_->RunFor(3s);
+  EXPECT_EQ(CountArchivedRanges(), 2);
+  EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("has a gap after"));
+  EXPECT_EQ(Query("RESTORE DATABASE latest FROM 's3://bucket/base' UNTIL LATEST").substr(0, 2),
+            "OK");
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("has a gap after"));
+  BackUp("later");
+  Execute("DELETE FROM t WHERE id = 0");
+  cluster_->RunFor(1s);
+  EXPECT_EQ(RestoreCopy(ReadTime(), "later"), "OK 29");
+}
+
+TEST_F(PointInTimeRestoreTest, MissingOrDamagedObjectIsNeverSkipped) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  BackUp();
+  for (int id = 0; id < 4; ++id) {
+    Execute(fmt::format("INSERT INTO t VALUES ({0}), (10 + {0}), (20 + {0})", id));
+    cluster_->RunFor(1s);
+  }
+  const int64_t time = ReadTime();
+  Execute("SET GLOBAL log_archive = ''");
+  int failure_count = 0;
+  for (const std::string& path : bucket_->disk().ListFiles()) {
+    if (path.find("/log-") == std::string::npos) continue;
+    const auto image = bucket_->disk().CaptureImage();
+    bucket_->disk().CorruptByte(path, image.files.at(path).size - 1);
+    EXPECT_THAT(RestoreCopy(time), AnyOf("OK 12", HasSubstr("fail their checksum")));
+    ASSERT_EQ(bucket_->RemoveFile(path), OkStatus());
+    const std::string answer = RestoreCopy(time);
+    EXPECT_THAT(answer, AnyOf("OK 12", HasSubstr("Log archive 's3://bucket/log'")));
+    failure_count += answer.starts_with("ERROR") ? 1 : 0;
+    bucket_->disk().RestoreImage(image);
+  }
+  EXPECT_GE(failure_count, 8);
+}
+
+TEST_F(PointInTimeRestoreTest, ExpiredObjectsAreDeleted) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  BackUp();
+  Execute("INSERT INTO t VALUES (1)");
+  Execute("SET GLOBAL log_archive_expire_seconds = 8");
+  cluster_->RunFor(30s);
+  EXPECT_LT(bucket_->disk().ListFiles().size(), 35);
+  EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("lacks the log of partition 0 from the time"));
+  BackUp("later");
+  EXPECT_EQ(RestoreCopy(ReadTime(), "later"), "OK 1");
+}
+
+TEST_F(PointInTimeRestoreTest, UnusableLocationsAndMomentsAreRefused) {
+  StartSmallCluster();
+  Execute("CREATE DATABASE other");
+  Execute("CREATE TABLE other.moved (id INT PRIMARY KEY)");
+  BackUp();
+  Execute("RENAME TABLE other.moved TO moved");
+  cluster_->RunFor(1s);
+  EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("'moved' was moved from another database"));
+  EXPECT_THAT(RestoreCopy(ReadTime() - 60'000'000), HasSubstr("which is after UNTIL"));
+  EXPECT_THAT(RestoreCopy(ReadTime() + 60'000'000), HasSubstr("ends at"));
+  EXPECT_THAT(Query("RESTORE DATABASE copy FROM 's3://bucket/base' UNTIL 'noon'"),
+              HasSubstr("Incorrect DATETIME"));
+  EXPECT_THAT(Query("SET GLOBAL log_archive = 's3://bucket/base'"), HasSubstr("neither empty nor"));
+  EXPECT_THAT(Query("SET GLOBAL log_archive = 's3://key:secret@bucket'"),
+              testing::AllOf(HasSubstr("An S3 location is"), testing::Not(HasSubstr("secret"))));
+  EXPECT_THAT(Query("SET GLOBAL log_archive = 'unshared'"), HasSubstr("need the same storage"));
+  EXPECT_EQ(Query("SELECT @@log_archive"), "s3://bucket/log");
+  cluster_->RunFor(3s);
+  EXPECT_EQ(CountArchivedRanges(), 1);
+  Execute("SET GLOBAL log_archive = DEFAULT");
+  BackUp("unarchived");
+  EXPECT_THAT(RestoreCopy(ReadTime(), "unarchived"), HasSubstr("while log_archive was set"));
+}
+
+TEST_F(PointInTimeRestoreTest, AccountsAreRestoredOnlyByAnAdministratorAndReplaceNone) {
+  StartSmallCluster();
+  Execute("CREATE USER dropped IDENTIFIED BY 'old', operator IDENTIFIED BY 'old'");
+  Execute("GRANT BACKUP_ADMIN ON *.* TO dropped, operator");
+  BackUp("plain");
+  Execute("BACKUP DATABASE shop TO 's3://bucket/base' WITH ACCOUNTS");
+  Execute("DROP USER dropped");
+  Execute("ALTER USER operator IDENTIFIED BY 'new'");
+  EXPECT_THAT(Query("RESTORE DATABASE copy FROM 's3://bucket/plain' WITH ACCOUNTS"),
+              HasSubstr("was not made WITH ACCOUNTS"));
+  Execute("RESTORE DATABASE copy FROM 's3://bucket/base' WITH ACCOUNTS");
+  for (const auto& [user, password] : {std::pair("dropped", "old"), {"operator", "new"}}) {
+    TestClient client(&cluster_->simulator(), cluster_->client_environment(),
+                      cluster_->GetAggregator(0).GetMysqlAddress());
+    ASSERT_EQ(client.LogIn(user, password), "OK");
+    EXPECT_THAT(client.Query("SHOW GRANTS"), HasSubstr("BACKUP_ADMIN"));
+    for (const char* statement : {"BACKUP DATABASE shop TO 's3://bucket/denied' WITH ACCOUNTS",
+                                  "RESTORE DATABASE denied FROM 's3://bucket/base' WITH ACCOUNTS",
+                                  "SET GLOBAL log_archive = ''"}) {
+      EXPECT_THAT(client.Query(statement), StartsWith("ERROR 1227"));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
