@@ -27,10 +27,10 @@ rule loses acknowledged transactions of which every prepare record survives. `WI
 | A quorum of witnesses | A lost pair can include two of the three |
 | The coordinator's own disk, and the witnesses that answer within 200 ms | Chosen. The node that answers the client is always available, and is outside every pair |
 
-The file lists its node's boots, so it can state that a withdrawal does not exist. After such a statement it refuses that
-withdrawal, and the client gets 1180; the model fails without this seal. If the coordinator's disk is gone and no
-witness has a withdrawal, the transaction commits and is reported as in doubt. One combination stays undetected: no witness
-stored the withdrawal, and the aggregator also returns with a stale disk image from the same boot.
+The running coordinator's node can state that a withdrawal does not exist. After such a statement it refuses that
+withdrawal, and the client gets 1180; the model fails without this seal. If that node has restarted and no node has a
+withdrawal, the transaction commits and is reported as in doubt. At first the file also spoke for earlier boots, which a
+[stale image made wrong](../bugs/fixed/recovery/force-revives-refused-write-after-stale-images.md).
 
 A withdrawal was not the only way to revive a commit. The image of a crashed leaf can hold records that its successor has
 refused. The map knew where the successor's log began, but forgot that when the leaf caught up. It now keeps the last eight

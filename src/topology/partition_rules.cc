@@ -12,7 +12,10 @@ void RetireMissedPromotion(Copy* copy) {
   constexpr int kMaxEarlierPromotionCount = 8;
   auto& points = *copy->mutable_earlier_missed_promotions();
   if (copy->missed_promotion().new_epoch() > (points.empty() ? 0 : points.rbegin()->new_epoch())) {
-    if (points.size() >= kMaxEarlierPromotionCount) points.DeleteSubrange(0, 1);
+    if (points.size() >= kMaxEarlierPromotionCount) {
+      copy->set_expired_promotion_epoch(points[0].new_epoch());
+      points.DeleteSubrange(0, 1);
+    }
     *points.Add() = copy->missed_promotion();
   }
   copy->clear_missed_promotion();
@@ -180,6 +183,10 @@ bool SetLossPoint(const PartitionChange& change, Partition* partition) {
   if (partition->loss_point().new_epoch() == partition->loss_epoch()) return false;
   *partition->mutable_loss_point() = change.restart_point();
   partition->set_is_loss_point_witnessed(change.is_loss_point_witnessed());
+  const Copy& forced_copy = *FindCopy(*partition, partition->primary_node_id());
+  partition->set_has_unverified_tail(change.restart_point().last_lsn() != 0 &&
+                                     change.restart_point().last_epoch() <
+                                         forced_copy.expired_promotion_epoch());
   return true;
 }
 

@@ -103,6 +103,12 @@ std::string DescribeFinding(const DataLossReport& report, const LossSummary& los
                  : fmt::format(
                        "The outcome of {} row changes of table {} was in doubt; {} lists them",
                        finding.row_count(), table_name, row_table);
+    case Finding::UNVERIFIED_WRITES:
+      return fmt::format(
+          "The disk image of partitions {} is older than the failovers that the cluster map lists, "
+          "so its last writes {} may include some that got error 1213",
+          FormatRanges({finding.partition_ids().begin(), finding.partition_ids().end()}),
+          FormatInterval(loss));
     default:
       return fmt::format(
           "The logs of partitions {} lack some of the commits {}, so transactions may remain in "

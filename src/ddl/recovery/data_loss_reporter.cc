@@ -83,6 +83,12 @@ Status DataLossReporter::RecordLostIntervals() {
     bool has_new_interval = false;
     for (const auto& interval : intervals) has_new_interval |= AddInterval(interval, report);
     if (!has_new_interval) return;
+    for (const PartitionId id : forced_ids) {
+      if (!state_.partitions(static_cast<int>(id)).has_unverified_tail()) continue;
+      Finding& finding = FindOrAddFinding(report, Finding::UNVERIFIED_WRITES, "", "");
+      finding.add_partition_ids(id);
+      finding.clear_is_announced();
+    }
     for (const auto& [id, table] : catalog.tables()) {
       // The repair copies a reference table from a partition that has lost nothing.
       if (table->is_reference && std::ssize(forced_ids) < state_.partitions_size()) continue;

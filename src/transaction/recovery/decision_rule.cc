@@ -42,8 +42,10 @@ Decision DecideTransaction(const TransactionAnswers& transaction) {
   }
   if (transaction.answers.size() < transaction.partition_ids.size()) return {};
   if (transaction.IsPreparedEverywhere()) {
+    const auto is_unverified = [](const auto& entry) { return entry.second.has_unverified_tail; };
     return {Transaction::COMMITTED, transaction.FindMaxTimestamp(Transaction::PREPARED).value_or(0),
-            /*is_in_doubt=*/!transaction.is_withdrawn.has_value()};
+            /*is_in_doubt=*/!transaction.is_withdrawn.has_value() ||
+                std::ranges::any_of(transaction.answers, is_unverified)};
   }
   // No outcome is deleted before every participant has logged it, so gaps then hide no commit.
   const auto awaits_outcome = [](const auto& entry) {

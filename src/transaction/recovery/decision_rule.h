@@ -15,6 +15,8 @@ struct PartitionAnswer {
   Transaction::State state = Transaction::ABSENT;
   Timestamp timestamp = 0;  // The prepare or the commit timestamp.
   bool is_forced = false;
+  // See topology::Partition. Its prepare record may be one that a successor has refused.
+  bool has_unverified_tail = false;
   // The retained log is incomplete, so an absent transaction may have committed here.
   bool has_gap = true;
 };

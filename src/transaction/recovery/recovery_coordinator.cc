@@ -114,7 +114,9 @@ class DecisionRound {
       if (transaction == transactions_.end()) return;
       const bool is_forced =
           std::ranges::count(scope_.intervals, partition, &access::LostInterval::partition) != 0;
-      transaction->second.answers[partition] = {answer.state(), answer.timestamp(), is_forced};
+      transaction->second.answers[partition] = {
+          answer.state(), answer.timestamp(), is_forced,
+          is_forced && client_.control().GetMap()->GetPartition(partition).has_unverified_tail()};
     });
   }
 

@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kWithdrawals>();
 // Each withdrawal has blocked one connection for seconds.
 constexpr int kMaxWithdrawalCount = 65536;
-constexpr int kMaxBootCount = 256;
 constexpr Duration kWitnessTimeout = 200ms;
 constexpr Duration kRegistryTimeout = 5s;
 
@@ -34,19 +33,12 @@ StatusOr<std::unique_ptr<WithdrawalRegistry>> WithdrawalRegistry::Open(
   const StatusOr<std::string> bytes = io::ReadCheckedFile(*environment.disk, path, kFormatVersion);
   if (bytes.ok() ? !state.ParseFromString(*bytes)
                  : HasErrorCode(bytes.status(), errors::kCorruption)) {
-    // An empty registry is certain about no earlier boot.
     spdlog::warn("{} is damaged, and is replaced by an empty file", path);
     state.Clear();
   } else if (!HasErrorCode(bytes.status(), errors::kFileNotFound)) {
     TL_RETURN_IF_ERROR(bytes.status());
   }
-  if (has_coordinators) {
-    auto& boot_ids = *state.mutable_boot_ids();
-    if (boot_ids.size() >= kMaxBootCount) boot_ids.erase(boot_ids.begin());
-    boot_ids.Add(transport->GetBootId());
-    TL_RETURN_IF_ERROR(
-        io::WriteCheckedFile(*environment.disk, path, kFormatVersion, state.SerializeAsString()));
-  }
+  registry->has_coordinators_ = has_coordinators;
   transport->SetHandler(
       rpc::Service::kWithdrawal,
       [handler = registry.get()](const rpc::Message& message) { handler->HandleRequest(message); });
@@ -86,16 +78,13 @@ void WithdrawalRegistry::FindWithdrawals(const Request& request, Reply& reply) {
   std::set<TransactionId> withdrawn_ids;
   for (const Id& id : state_.withdrawn_ids()) withdrawn_ids.insert(DecodeId(id));
   for (const Id& id : request.ids()) {
-    const auto is_coordinator_boot = [&id](BootId boot_id) {
-      return id.coordinator_id() - MakeCoordinatorId(boot_id, 0) <=
-             std::numeric_limits<ShardIndex>::max();
-    };
+    // The file may be a stale image, so it is complete only for the coordinators of this boot.
+    const bool is_own_transaction =
+        has_coordinators_ && id.coordinator_id() - MakeCoordinatorId(transport_->GetBootId(), 0) <=
+                                 std::numeric_limits<ShardIndex>::max();
     const bool is_withdrawn = withdrawn_ids.contains(DecodeId(id));
     if (!is_withdrawn) {
-      if (id.start_timestamp() <= state_.expiry_timestamp() ||
-          std::ranges::none_of(state_.boot_ids(), is_coordinator_boot)) {
-        continue;
-      }
+      if (!is_own_transaction || id.start_timestamp() <= state_.expiry_timestamp()) continue;
       sealed_ids_.insert(DecodeId(id));
     }
     Transaction& transaction = *reply.add_transactions();

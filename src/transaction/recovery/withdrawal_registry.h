@@ -20,8 +20,8 @@ namespace twinleaf::transaction::recovery {
 // One node's file of recent withdrawals. It handles rpc::Service::kWithdrawal on shard 0.
 class WithdrawalRegistry {
  public:
-  // Blocks. With `has_coordinators`, it records that the file is complete for this boot. A failed
-  // later write terminates the node. `transport` must outlive the result.
+  // Blocks. With `has_coordinators`, it can state that a withdrawal of this boot does not exist. A
+  // failed later write terminates the node. `transport` must outlive the result.
   static StatusOr<std::unique_ptr<WithdrawalRegistry>> Open(const io::Environment& environment,
                                                             rpc::Transport* transport,
                                                             const std::string& path,
@@ -45,6 +45,7 @@ class WithdrawalRegistry {
   // The transactions that it has reported as not withdrawn. Their coordinators end with this boot.
   std::set<TransactionId> sealed_ids_;
   std::vector<std::pair<rpc::Endpoint, Reply>> waiting_replies_;  // They need the next write.
+  bool has_coordinators_ = false;
   bool is_writing_ = false;
   io::BlockingTasks blocking_tasks_{environment_};
 };
@@ -55,7 +56,7 @@ class WithdrawalRegistry {
 bool RegisterWithdrawal(RecoveryClient& client, TransactionId id, PartitionId anchor);
 
 // Asks all running nodes, and returns whether each of `ids` is withdrawn. It omits an id if no node
-// has a withdrawal and its coordinator's file is lost or unavailable. Must be called on a fiber.
+// has a withdrawal and its coordinator's node is down or has restarted. Must be called on a fiber.
 StatusOr<std::map<TransactionId, bool>> QueryWithdrawals(RecoveryClient& client,
                                                          std::span<const TransactionId> ids);
 

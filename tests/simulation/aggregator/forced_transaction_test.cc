@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <set>
@@ -102,6 +101,11 @@ class ForcedTransactionTest : public ForcedRecoveryTest {
   std::string ListFindings(std::string_view kind) {
     return Query(fmt::format(
         "SELECT table_name FROM information_schema.data_loss WHERE kind = '{}' ORDER BY 1", kind));
+  }
+
+  std::string CountFindings(std::string_view kind) {
+    return Query(
+        fmt::format("SELECT COUNT(*) FROM information_schema.data_loss WHERE kind = '{}'", kind));
   }
 
   // The image has prepare records that never reached the replica, which then became the primary.
@@ -268,8 +272,7 @@ TEST_F(ForcedTransactionTest, WithdrawnCommitStaysAborted) {
   }
 }
 
-// Expected failure: journal/bugs/open/force-revives-refused-write-after-stale-images.md.
-TEST_F(ForcedTransactionTest, WithdrawnCommitStaysAbortedWithAStaleCoordinatorImage) {
+TEST_F(ForcedTransactionTest, WithdrawnCommitIsAbortedOrReportedWithAStaleCoordinatorImage) {
   for (const bool blocks_witnesses : {false, true}) {
     StartWithTable(4);
     const DiskImage coordinator_image = GetCoordinator().disk().CaptureImage();
@@ -292,7 +295,7 @@ TEST_F(ForcedTransactionTest, WithdrawnCommitStaysAbortedWithAStaleCoordinatorIm
     for (SimulatedNode* leaf : GetPair(other_leaf)) cluster_->StartNode(*leaf);
     ForceImage(image);
     if (blocks_witnesses) {
-      EXPECT_NONFATAL_FAILURE(ExpectAbortedOrInDoubt(), "SUM(amount) is 2,");
+      ExpectAbortedOrInDoubt();
     } else {
       EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "0");
     }
@@ -303,13 +306,14 @@ TEST_F(ForcedTransactionTest, CommitThatASuccessorHasRefusedStaysAborted) {
   for (const int later_failover_count : {0, 2}) {
     ASSERT_NO_FATAL_FAILURE(ForceImageWithRefusedCommit(later_failover_count));
     EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "0") << later_failover_count;
+    EXPECT_EQ(CountFindings("unverified_writes"), "0");
   }
 }
 
-// Expected failure: journal/bugs/open/force-revives-refused-write-after-stale-images.md.
-TEST_F(ForcedTransactionTest, RefusedCommitStaysAbortedAfterManyFailovers) {
+TEST_F(ForcedTransactionTest, RefusedCommitIsReportedAfterManyFailovers) {
   ASSERT_NO_FATAL_FAILURE(ForceImageWithRefusedCommit(/*later_failover_count=*/10));
-  EXPECT_NONFATAL_FAILURE(ExpectAbortedOrInDoubt(), "SUM(amount) is 9,");
+  ExpectAbortedOrInDoubt();
+  EXPECT_EQ(CountFindings("unverified_writes"), "1");
 }
 
 TEST_F(ForcedTransactionTest, WithdrawalNeedsNoMasterAndNoOtherAggregator) {
@@ -324,18 +328,20 @@ TEST_F(ForcedTransactionTest, WithdrawalNeedsNoMasterAndNoOtherAggregator) {
   EXPECT_LT(cluster_->now() - start_time, 3s);
 }
 
-TEST_F(ForcedTransactionTest, PreparesAloneCommitAndAreInDoubtOnlyWithoutTheCoordinatorsDisk) {
-  for (const bool loses_coordinator_disk : {false, true}) {
+TEST_F(ForcedTransactionTest, PreparesAloneCommitAndAreInDoubtOnlyAfterTheCoordinatorsRestart) {
+  for (const std::string_view fault : {"none", "restart", "lost disk"}) {
     StartWithTable(4);
     ASSERT_EQ(StartCommit({lost_leaf_, stale_leaf_})->ReadAnswer(), "OK");
     const DiskImage image = stale_leaf_->disk().CaptureImage();
     WriteLaterTransactions();
-    GetCoordinator().Kill();
-    if (loses_coordinator_disk) GetCoordinator().disk().RestoreImage({});
-    cluster_->StartNode(GetCoordinator());
+    if (fault != "none") {
+      GetCoordinator().Kill();
+      if (fault == "lost disk") GetCoordinator().disk().RestoreImage({});
+      cluster_->StartNode(GetCoordinator());
+    }
     ForceImage(image);
     EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "2");
-    EXPECT_EQ(ListFindings("in_doubt_transactions"), loses_coordinator_disk ? "t" : "");
+    EXPECT_EQ(ListFindings("in_doubt_transactions"), fault == "none" ? "" : "t");
   }
 }
 
