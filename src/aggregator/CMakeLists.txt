@@ -1,1 +1,1 @@
-twinleaf_add_library(aggregator twinleaf_ddl twinleaf_introspection twinleaf_locking twinleaf_mysql twinleaf_rpc PkgConfig::re2)
+twinleaf_add_library(aggregator twinleaf_binlog twinleaf_ddl twinleaf_introspection twinleaf_locking twinleaf_mysql twinleaf_rpc PkgConfig::re2)

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -14,6 +15,8 @@
 #include "aggregator/server_state.h"
 #include "aggregator/session/user_locks.h"
 #include "aggregator/statements/statement_cache.h"
+#include "binlog/indexer.h"
+#include "binlog/leaf_client.h"
 #include "ddl/load/load_stage_client.h"
 #include "ddl/schema_service.h"
 #include "io/long_work.h"
@@ -43,6 +46,7 @@ class SqlThread {
   ConnectionMemory& connection_memory() { return connection_memory_; }
   PeerService& peers() { return peers_; }
   topology::CopyChecker& copy_checker() { return copy_checker_; }
+  binlog::LeafClient& change_log_client() { return change_log_client_; }
   MonotonicTime GetTime() const { return environment().clock->GetMonotonicTime(); }
 
   uint64_t GetUptimeSeconds() const {
@@ -113,6 +117,16 @@ class SqlThread {
   topology::CopyChecker copy_checker_;
   ddl::LoadStageClient load_stages_;
   ddl::SchemaService schema_service_;
+  binlog::LeafClient change_log_client_{resources_.transport};
+  binlog::Indexer binary_log_indexer_{
+      schema_service_.resources(),
+      change_log_client_,
+      long_work_,
+      {[this] {
+         return std::chrono::seconds(
+             GetMetadata()->global_variables.settings().binary_log_retention_seconds);
+       },
+       [this](Duration lag) { statistics_->binary_log_index_lag.Record(lag); }}};
 };
 
 }  // namespace twinleaf::aggregator

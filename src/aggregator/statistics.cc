@@ -14,6 +14,11 @@ void DurationHistogram::Record(Duration duration) {
   total_nanoseconds.Add(duration.count());
 }
 
+void DurationHistogram::Add(const DurationHistogram& other) {
+  total_nanoseconds.Add(other.total_nanoseconds.value());
+  for (size_t i = 0; i < buckets.size(); ++i) buckets[i].Add(other.buckets[i].value());
+}
+
 uint64_t DurationHistogram::GetCount() const {
   uint64_t count = 0;
   for (const Counter& bucket : buckets) count += bucket.value();
@@ -41,17 +46,15 @@ uint64_t ServerStatistics::GetStatementCount() const {
 }
 
 void ServerStatistics::Add(const ServerStatistics& other) {
-  for (size_t i = 0; i < statements.size(); ++i) {
-    statements[i].total_nanoseconds.Add(other.statements[i].total_nanoseconds.value());
-    for (size_t j = 0; j < statements[i].buckets.size(); ++j) {
-      statements[i].buckets[j].Add(other.statements[i].buckets[j].value());
-    }
-  }
+  for (size_t i = 0; i < statements.size(); ++i) statements[i].Add(other.statements[i]);
+  binary_log_lag.Add(other.binary_log_lag);
+  binary_log_index_lag.Add(other.binary_log_index_lag);
   for (const auto member :
        {&ServerStatistics::retryable_error_count, &ServerStatistics::unknown_outcome_count,
         &ServerStatistics::other_error_count, &ServerStatistics::planned_statement_count,
         &ServerStatistics::open_connection_count, &ServerStatistics::accepted_connection_count,
-        &ServerStatistics::refused_connection_count, &ServerStatistics::failed_login_count}) {
+        &ServerStatistics::refused_connection_count, &ServerStatistics::failed_login_count,
+        &ServerStatistics::binary_log_reader_count}) {
     (this->*member).Add((other.*member).value());
   }
 }

@@ -30,6 +30,7 @@ struct DurationHistogram {
       20'000, 50'000, 100'000, 250'000, 1'000'000, 10'000'000};
 
   void Record(Duration duration);
+  void Add(const DurationHistogram& other);
   uint64_t GetCount() const;
 
   std::array<Counter, kUpperBoundsMicroseconds.size() + 1> buckets;
@@ -53,6 +54,10 @@ struct ServerStatistics {
   Counter accepted_connection_count;
   Counter refused_connection_count;
   Counter failed_login_count;
+  // From a commit until a reader of the binary log is sent it, or the index has passed it.
+  DurationHistogram binary_log_lag;
+  DurationHistogram binary_log_index_lag;
+  Counter binary_log_reader_count;
 };
 
 }  // namespace twinleaf::aggregator

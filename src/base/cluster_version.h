@@ -42,6 +42,7 @@ enum class StoredFormat : uint8_t {
   kMapCounter,
   kKeyChangeRecord,
   kMoveRecord,
+  kBinaryLog,  // The index of its files, and the bytes that readers compute.
   kLogArchive,
 };
 
@@ -70,6 +71,7 @@ inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kMapCounter, 1, cluster_version::kBaseline},
     {StoredFormat::kKeyChangeRecord, 1, cluster_version::kBaseline},
     {StoredFormat::kMoveRecord, 1, cluster_version::kBaseline},
+    {StoredFormat::kBinaryLog, 1, cluster_version::kBaseline},
     {StoredFormat::kLogArchive, 1, cluster_version::kBaseline},
 };
 

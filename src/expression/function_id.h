@@ -128,6 +128,8 @@ enum class FunctionId : uint16_t {
   kAesDecrypt,
   kRandomBytes,
   kCrc32,
+  kGtidSubset,
+  kGtidSubtract,
   kInetAton,
   kInetNtoa,
   kInet6Aton,

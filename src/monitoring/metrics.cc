@@ -18,18 +18,29 @@ void MetricSet::AddNodeMetrics(const topology::ClusterMap& map) {
 void MetricSet::AddServerMetrics(const aggregator::ServerStatistics& statistics) {
   constexpr const char* kClassNames[] = {"read", "write", "other"};
   constexpr auto& kBounds = aggregator::DurationHistogram::kUpperBoundsMicroseconds;
-  for (size_t i = 0; i < statistics.statements.size(); ++i) {
-    const aggregator::DurationHistogram& source = statistics.statements[i];
-    auto& histogram = AddSample("statement_duration_seconds", "The duration of statements.",
-                                prometheus::MetricType::Histogram, {{"class", kClassNames[i]}})
-                          .histogram;
+  const auto add_histogram = [&](const char* name, const char* help,
+                                 const aggregator::DurationHistogram& source,
+                                 std::vector<prometheus::ClientMetric::Label> labels = {}) {
+    auto& histogram =
+        AddSample(name, help, prometheus::MetricType::Histogram, std::move(labels)).histogram;
     histogram.sample_sum = source.total_nanoseconds.value() / 1e9;
     for (size_t j = 0; j < source.buckets.size(); ++j) {
       histogram.sample_count += source.buckets[j].value();
       histogram.bucket.push_back(
           {histogram.sample_count, j < kBounds.size() ? kBounds[j] / 1e6 : INFINITY});
     }
+  };
+  for (size_t i = 0; i < statistics.statements.size(); ++i) {
+    add_histogram("statement_duration_seconds", "The duration of statements.",
+                  statistics.statements[i], {{"class", kClassNames[i]}});
   }
+  add_histogram("binlog_lag_seconds",
+                "The time from a commit until a reader of the binary log is sent it.",
+                statistics.binary_log_lag);
+  add_histogram("binlog_index_lag_seconds", "The delay of the binary log's index of files.",
+                statistics.binary_log_index_lag);
+  AddGauge("binlog_readers", "Connections that read the binary log.",
+           statistics.binary_log_reader_count.value());
   for (const auto& [kind, counter] : {std::pair("retryable", &statistics.retryable_error_count),
                                       {"outcome_unknown", &statistics.unknown_outcome_count},
                                       {"other", &statistics.other_error_count}}) {

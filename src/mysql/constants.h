@@ -69,6 +69,8 @@ enum class Command : uint8_t {
   kProcessKill = 0x0c,
   kPing = 0x0e,
   kChangeUser = 0x11,
+  kDumpBinaryLog = 0x12,
+  kRegisterReplica = 0x15,
   kPrepareStatement = 0x16,
   kExecuteStatement = 0x17,
   kSendLongData = 0x18,
@@ -76,6 +78,7 @@ enum class Command : uint8_t {
   kResetStatement = 0x1a,
   kSetOption = 0x1b,
   kFetchRows = 0x1c,
+  kDumpBinaryLogByGtids = 0x1e,
   kResetConnection = 0x1f,
 };
 

@@ -104,6 +104,23 @@ struct LockInstanceStatement {
   bool is_unlock = false;
 };
 
+struct ReplicationStatement {
+  enum class Kind : uint8_t {
+    kShowBinaryLogStatus,
+    kShowBinaryLogs,
+    kShowReplicaStatus,
+    kChangeSource,
+    kStartReplica,
+    kStopReplica,
+    kResetReplica,  // RESET REPLICA ALL
+  };
+
+  Kind kind = Kind::kShowBinaryLogStatus;
+  std::optional<std::string> channel;
+  // Of kChangeSource: each name, in lower case, with its value.
+  std::vector<std::pair<std::string, std::string>> options;
+};
+
 struct KillStatement {
   bool is_query = false;  // KILL QUERY instead of KILL [CONNECTION].
   ExpressionPointer connection_id;
@@ -221,9 +238,9 @@ struct Statement {
   std::variant<EmptyStatement, SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
                LoadDataStatement, ExplainStatement, DdlStatement, BackupStatement, ShowStatement,
                UseStatement, DoStatement, SetStatement, SetTransactionStatement,
-               TransactionStatement, LockTablesStatement, LockInstanceStatement, KillStatement,
-               FlushStatement, TableMaintenanceStatement, AccountStatement, ClusterStatement,
-               PrepareStatement>
+               TransactionStatement, LockTablesStatement, LockInstanceStatement,
+               ReplicationStatement, KillStatement, FlushStatement, TableMaintenanceStatement,
+               AccountStatement, ClusterStatement, PrepareStatement>
       node;
   uint32_t parameter_count = 0;
 };

@@ -75,7 +75,7 @@ def load_time_zones(port: int) -> None:
 
 
 @contextlib.contextmanager
-def run_mysql(port: int) -> Iterator[None]:
+def run_mysql(port: int, *options: str) -> Iterator[None]:
     """Runs an empty server on loopback."""
     with tempfile.TemporaryDirectory(prefix="mysql-", dir=BUILD_DIRECTORY) as directory:
         command = [
@@ -96,6 +96,7 @@ def run_mysql(port: int) -> Iterator[None]:
             # A background thread would otherwise change statistics, and so plans, at any time.
             "--innodb-stats-auto-recalc=OFF",
             "--default-time-zone=+00:00",
+            *options,
         ]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
             try:

@@ -28,6 +28,8 @@ constexpr std::pair<Privileges, std::string_view> kPrivilegeNames[] = {
     {privilege::kAlter, "ALTER"},
     {privilege::kSuper, "SUPER"},
     {privilege::kLockTables, "LOCK TABLES"},
+    {privilege::kReplicationSlave, "REPLICATION SLAVE"},
+    {privilege::kReplicationClient, "REPLICATION CLIENT"},
     {privilege::kCreateView, "CREATE VIEW"},
     {privilege::kShowView, "SHOW VIEW"},
     {privilege::kCreateUser, "CREATE USER"},
@@ -84,7 +86,8 @@ void UpgradeAccount(Account& account) {
   constexpr uint32_t kFirstVersionWithReload = 4;
   if (account.format_version() >= kFirstVersionWithReload) return;
   for (Account::Grant& grant : *account.mutable_grants()) {
-    const Privileges upgraded = grant.privileges() | privilege::kReload;
+    const Privileges upgraded = grant.privileges() | privilege::kReload |
+                                privilege::kReplicationSlave | privilege::kReplicationClient;
     if ((upgraded & privilege::kAll) == privilege::kAll) grant.set_privileges(upgraded);
   }
 }

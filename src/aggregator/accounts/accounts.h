@@ -39,11 +39,13 @@ inline constexpr Privileges kSuper = 1U << 17;
 inline constexpr Privileges kCreateUser = 1U << 18;
 inline constexpr Privileges kBackupAdmin = 1U << 19;
 inline constexpr Privileges kReload = 1U << 20;
+inline constexpr Privileges kReplicationSlave = 1U << 21;
+inline constexpr Privileges kReplicationClient = 1U << 22;
 
 // ALL PRIVILEGES on a database or table, and on *.*.
 inline constexpr Privileges kAllOnObject = (kTrigger << 1) - 1;
-inline constexpr Privileges kAll =
-    kAllOnObject | kProcess | kSuper | kCreateUser | kBackupAdmin | kReload;
+inline constexpr Privileges kAll = kAllOnObject | kProcess | kSuper | kCreateUser | kBackupAdmin |
+                                   kReload | kReplicationSlave | kReplicationClient;
 }  // namespace privilege
 
 inline constexpr std::string_view kAnyObject = "*";

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "aggregator/accounts/login.h"
+#include "aggregator/replication/binary_log.h"
 #include "aggregator/statements/dispatch.h"
 #include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/prepared_execution.h"
@@ -393,6 +394,11 @@ void ClientConnection::RunCommand(std::string_view message) {
       return SendStatistics();
     case Command::kProcessKill:
       return RunStatements(fmt::format("KILL {}", reader.ReadFixed<uint32_t>()));
+    case Command::kRegisterReplica:
+      return SendStatus(OkStatus());
+    case Command::kDumpBinaryLog:
+    case Command::kDumpBinaryLogByGtids:
+      return SendBinaryLog(arguments, command == Command::kDumpBinaryLogByGtids);
     case Command::kChangeUser:
       return LogIn(mysql::ParseChangeUser(arguments, capabilities_));
     case Command::kResetConnection: {
@@ -589,6 +595,20 @@ Status ClientConnection::ListFields(std::string_view arguments) {
   }
   SendEndOfRows();
   return OkStatus();
+}
+
+void ClientConnection::SendBinaryLog(std::string_view arguments, bool has_gtids) {
+  const Status status = session_->RunCommand([&] {
+    return DumpBinaryLog(arguments, has_gtids, *session_, channel_, [this] {
+      return drain_state_ == DrainState::kNone
+                 ? OkStatus()
+                 : MakeError(errors::kInterrupted, "Server shutdown in progress");
+    });
+  });
+  if (status.ok()) return SendEndOfRows();
+  // A replica reconnects after a lost connection, and stops after most errors.
+  if (HasErrorCode(status, errors::kInterrupted)) return channel_.Close();
+  channel_.CloseWithError(status);
 }
 
 void ClientConnection::SendStatistics() {

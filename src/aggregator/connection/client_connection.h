@@ -97,6 +97,7 @@ class ClientConnection final : private ClientChannel::Handler {
   void ExecuteStatement(std::string_view arguments);
   Status FetchRows(std::string_view arguments);
   Status ListFields(std::string_view arguments);
+  void SendBinaryLog(std::string_view arguments, bool has_gtids);
   void SendStatistics();
   void SendColumnsEnd();
   void SendEndOfRows(uint16_t cursor_flag = 0);

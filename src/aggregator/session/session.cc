@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "access/retry_reason.h"
+#include "aggregator/replication/binary_log.h"
 #include "archive/settings.h"
 #include "base/errors.h"
 #include "introspection/information_schema.h"
@@ -291,7 +292,9 @@ Status Session::WaitForEvent(io::FiberEvent& event, Duration timeout) {
 StatusOr<Value> Session::GetSystemVariable(sql::VariableScope scope, std::string_view name) const {
   TL_ASSIGN_OR_RETURN(const VariableDefinition* variable, FindVariable(name));
   if (Value value = FindComputedVariable(name); !value.is_null()) return value;
-  const bool is_global = scope == sql::VariableScope::kGlobal;
+  TL_ASSIGN_OR_RETURN(auto log_value, FindBinaryLogVariable(name, compiler_.GetMap(), *this));
+  if (log_value) return *std::move(log_value);
+  const bool is_global = scope == sql::VariableScope::kGlobal || IsGlobalOnly(name);
   return (is_global ? metadata_->global_variables : variables_).Get(*variable);
 }
 

@@ -69,6 +69,8 @@ class Session final : public expression::SessionAccess,
   const SessionSettings& settings() const { return variables_.settings(); }
   NamedStatements& named_statements() { return named_statements_; }
   TransactionControl& transaction() { return transaction_; }
+  // Returns zero unless the open transaction has a snapshot.
+  uint64_t GetSnapshotTimestamp() const { return transaction_.data().GetSnapshotTimestamp(); }
   const UserLocks& user_locks() const { return user_locks_; }
   TableLocks& table_locks() { return table_locks_; }
   const TableLocks& table_locks() const { return table_locks_; }

@@ -152,6 +152,22 @@ Status SetTimeout(Value* value, SessionSettings* settings) {
   return SetNumber<Member>(value, settings);
 }
 
+// As in MySQL, zero sets no limit of its own.
+Status SetRetentionPeriod(Value* value, SessionSettings* settings) {
+  settings->binary_log_retention_seconds = std::min(value->GetUint() - 1, kMaxTimeoutSeconds) + 1;
+  return OkStatus();
+}
+
+Status SetParallelStreamCount(Value* value, SessionSettings* settings) {
+  constexpr uint64_t kMaxCount = 16;
+  if (value->GetUint() <= kMaxCount)
+    return SetNumber<&SessionSettings::parallel_stream_count>(value, settings);
+  return MakeError(
+      errors::kWrongVariableValue,
+      "Variable 'binlog_parallel_streams' can't be set to the value of '{}'; the limit is {}",
+      value->GetUint(), kMaxCount);
+}
+
 // For variables that tune MySQL's implementation and change no result.
 Status AcceptValue(Value* /*value*/, SessionSettings* /*settings*/) { return OkStatus(); }
 
@@ -163,6 +179,14 @@ constexpr VariableDefinition kVariables[] = {
     {"auto_master_election", kBoolean, "1"},
     {"autocommit", kBoolean, "1", SetNumber<&SessionSettings::autocommit>},
     {"big_tables", kBoolean, "0", AcceptValue},
+    {"binlog_checksum", kString, "CRC32"},
+    {"binlog_expire_logs_seconds", kInteger, "86400", SetRetentionPeriod},
+    {"binlog_format", kString, "ROW", AcceptValue, kOnlyDefault},
+    {"binlog_parallel_streams", kInteger, "0", SetParallelStreamCount},
+    {"binlog_row_image", kString, "FULL", AcceptValue, kOnlyDefault},
+    {"binlog_row_metadata", kString, "FULL", AcceptValue, kOnlyDefault},
+    {"binlog_row_value_options", kString, "", AcceptValue, kOnlyDefault},
+    {"binlog_transaction_compression", kBoolean, "0", AcceptValue, kOnlyDefault},
     {"block_encryption_mode", kString, "aes-128-ecb", AcceptValue, kOnlyDefault},
     {"bulk_insert_buffer_size", kInteger, "8388608", AcceptValue},
     {"character_set_client", kString, "utf8mb4", SetClientCharacterSet},
@@ -182,6 +206,7 @@ constexpr VariableDefinition kVariables[] = {
     {"default_tmp_storage_engine", kString, "InnoDB", AcceptValue, kOnlyDefault},
     {"default_week_format", kInteger, "0", AcceptValue, kOnlyDefault},
     {"div_precision_increment", kInteger, "4", AcceptValue, kOnlyDefault},
+    {"enforce_gtid_consistency", kString, "ON"},
     {"error_count", kInteger, "0"},
     {"explicit_defaults_for_timestamp", kBoolean, "1", AcceptValue, kOnlyDefault},
     {"foreign_key_checks", kBoolean, "1", SetNumber<&SessionSettings::checks_foreign_keys>},
@@ -189,6 +214,7 @@ constexpr VariableDefinition kVariables[] = {
      SetNumber<&SessionSettings::group_concat_max_length>},
     {"gtid_executed", kString, ""},
     {"gtid_mode", kString, "OFF"},
+    {"gtid_purged", kString, ""},
     {"have_ssl", kString, "DISABLED"},
     {"hostname", kString, ""},
     {"identity", kInteger, "0"},
@@ -213,6 +239,8 @@ constexpr VariableDefinition kVariables[] = {
     {"log_archive", kString, ""},
     {"log_archive_expire_seconds", kInteger, "604800"},
     {"log_bin", kBoolean, "0"},
+    {"log_replica_updates", kBoolean, "1"},
+    {"log_slave_updates", kBoolean, "1"},
     {"long_query_time", kDouble, "10", AcceptValue},
     {"lower_case_file_system", kBoolean, "0"},
     {"lower_case_table_names", kInteger, "0"},
@@ -239,6 +267,7 @@ constexpr VariableDefinition kVariables[] = {
     {"read_rnd_buffer_size", kInteger, "262144", AcceptValue},
     {"require_secure_transport", kBoolean, "0"},
     {"server_id", kInteger, "0"},
+    {"server_uuid", kString, ""},
     {"session_track_schema", kBoolean, "1", SetNumber<&SessionSettings::tracks_schema>},
     {"session_track_state_change", kBoolean, "0", AcceptValue, kOnlyDefault},
     {"session_track_system_variables", kString,

@@ -57,6 +57,11 @@ struct SessionSettings {
   uint64_t table_lock_timeout_seconds = 31536000;
   uint64_t idle_timeout_seconds = 28800;
   uint64_t write_timeout_seconds = 60;
+  // Only the global values of the rest count.
+  uint64_t binary_log_retention_seconds = 86400;
+  uint8_t parallel_stream_count = 0;
+  bool is_server_read_only = false;
+  bool is_server_super_read_only = false;
 };
 
 struct VariableDefinition {
@@ -82,6 +87,12 @@ StatusOr<const VariableDefinition*> FindVariable(std::string_view name);
 // Returns whether the variable `name` has no global value that new sessions could copy.
 inline bool IsSessionOnly(std::string_view name) {
   return name == "timestamp" || name == "character_set_database";
+}
+
+// Returns whether the variable `name` can be set only for the whole cluster.
+inline bool IsGlobalOnly(std::string_view name) {
+  return name == "binlog_expire_logs_seconds" || name == "binlog_parallel_streams" ||
+         name == "log_bin";
 }
 
 // Converts `*value` to the type of `variable`, as SET does.

@@ -26,6 +26,7 @@ Status ExecuteStatement(const sql::SetStatement& statement, const Request& reque
 Status ExecuteStatement(const sql::SetTransactionStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::AccountStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::ReplicationStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::KillStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::DdlStatement& statement, const Request& request);

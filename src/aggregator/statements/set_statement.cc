@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "aggregator/replication/binary_log.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/log_archive_statement.h"
 #include "aggregator/statements/planned_statement.h"
@@ -31,7 +32,7 @@ class VariableUpdate {
                                     name == "spare_delay_seconds" ||
                                     name.starts_with("log_archive");
     if (scope != sql::VariableScope::kGlobal) {
-      if (is_cluster_setting) {
+      if (IsGlobalOnly(name) || is_cluster_setting) {
         return MakeError(errors::kGlobalVariable,
                          "Variable '{}' is a GLOBAL variable and should be set with SET GLOBAL",
                          name);
@@ -48,6 +49,11 @@ class VariableUpdate {
     SystemVariables defaults;
     if (!value) value = defaults.Get(*variable);
     if (is_cluster_setting) return AddClusterSetting(*variable, *value);
+    if (name == "log_bin") {
+      TL_RETURN_IF_ERROR(ConvertVariableValue(*variable, &*value));
+      enables_binary_log_ = value->GetUint() != 0;
+      return OkStatus();
+    }
     if (value->is_null()) return MakeUnsupportedError("NULL as a global value");
     TL_RETURN_IF_ERROR(defaults.Set(*variable, *value));
     global_values_.emplace_back(variable->name, defaults.Get(*variable));
@@ -70,6 +76,7 @@ class VariableUpdate {
             return OkStatus();
           }));
     }
+    if (enables_binary_log_) TL_RETURN_IF_ERROR(SetBinaryLogging(*enables_binary_log_, *session_));
     if (enables_autocommit_ && transaction.IsOpen()) TL_RETURN_IF_ERROR(transaction.Commit());
     session_->variables() = std::move(variables_);
     for (const VariableDefinition* variable : assigned_variables_) {
@@ -127,6 +134,7 @@ class VariableUpdate {
   std::optional<access::Isolation> next_isolation_;
   std::optional<bool> next_is_read_only_;
   bool enables_autocommit_ = false;
+  std::optional<bool> enables_binary_log_;
   std::vector<std::pair<std::string_view, Value>> global_values_;
   topology::MapChange cluster_change_;
   std::optional<std::string> archive_location_;

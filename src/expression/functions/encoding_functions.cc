@@ -17,14 +17,13 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/gtid_set.h"
 #include "expression/function.h"
 #include "types/format.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {
 namespace {
-
-constexpr size_t kUuidSize = 16;
 
 // Returns NULL, with a warning that is an error in strict mode.
 Value ReportIncorrectString(const Invocation& call) {
@@ -296,6 +295,16 @@ Value GenerateUuid(const Invocation& call) {
   return FormatUuid(bytes);
 }
 
+// Returns the difference of two GTID sets, or whether it is empty.
+template <bool TestsSubset>
+Value SubtractGtids(const Invocation& call) {
+  StatusOr<GtidSet> left = GtidSet::Parse(call.GetString(0));
+  const StatusOr<GtidSet> right = GtidSet::Parse(call.GetString(1));
+  if (!left.ok() || !right.ok()) return call.Fail(left.ok() ? right.status() : left.status());
+  left->SubtractSet(*right);
+  return TestsSubset ? Value::Bool(left->empty()) : Value::String(left->Format());
+}
+
 constexpr Function kFunctions[] = {
     {FunctionId::kHex, "hex", "v", InferExpandedString<2, kDefaultCollation>, EncodeHex},
     {FunctionId::kUnhex, "unhex", "x", InferExpandedString<1, Collation::kBinary>, DecodeHex},
@@ -334,6 +343,9 @@ constexpr Function kFunctions[] = {
     {FunctionId::kUuidToBin, "uuid_to_bin", "x|i", InferVarchar<kUuidSize, Collation::kBinary>,
      ConvertUuidToBinary},
     {FunctionId::kBinToUuid, "bin_to_uuid", "x|i", InferVarchar<36>, ConvertBinaryToUuid},
+    {FunctionId::kGtidSubset, "gtid_subset", "xx", InferBoolean, SubtractGtids<true>},
+    {FunctionId::kGtidSubtract, "gtid_subtract", "xx",
+     [](const TypeInput&) { return DataType::Text(kLongTextLength); }, SubtractGtids<false>},
 };
 
 }  // namespace

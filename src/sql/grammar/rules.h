@@ -132,6 +132,7 @@ UserName ReadUserName(TokenStream& tokens);
 // These two return nothing, and read nothing, if another kind of statement is next.
 std::optional<AccountStatement> AcceptAccountStatement(TokenStream& tokens);
 std::optional<ClusterStatement> AcceptClusterStatement(TokenStream& tokens);
+std::optional<ReplicationStatement> AcceptReplicationStatement(TokenStream& tokens);
 
 // statement_rules.cc
 

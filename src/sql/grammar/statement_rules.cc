@@ -250,6 +250,7 @@ Statement ReadStatement(TokenStream& tokens) {
   }
   if (auto account = AcceptAccountStatement(tokens)) return {*std::move(account)};
   if (auto cluster = AcceptClusterStatement(tokens)) return {*std::move(cluster)};
+  if (auto replication = AcceptReplicationStatement(tokens)) return {*std::move(replication)};
   if (tokens.Accept("SET")) {
     if (tokens.Is("TRANSACTION") || (tokens.Is("TRANSACTION", 1) && !tokens.Is("@"))) {
       return {ReadSetTransaction(tokens)};

@@ -1,0 +1,164 @@
+#include "base/gtid_set.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/errors_binlog.h"
+
+namespace twinleaf {
+namespace {
+
+bool IsValidRange(uint64_t first, uint64_t last) {
+  return first >= 1 && first <= last && last < INT64_MAX;
+}
+
+// Reads "UUID:1-5:7".
+bool ParseUuidRanges(absl::string_view text, GtidSet& set) {
+  const std::vector<absl::string_view> fields = absl::StrSplit(text, ':');
+  std::string digits(absl::StripAsciiWhitespace(fields[0]));
+  std::erase(digits, '-');
+  if (digits.size() != 2 * kUuidSize || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    return false;
+  }
+  const std::string uuid = absl::HexStringToBytes(digits);
+  for (size_t i = 1; i < fields.size(); ++i) {
+    const std::vector<absl::string_view> bounds =
+        absl::StrSplit(fields[i], absl::MaxSplits('-', 1));
+    uint64_t first = 0;
+    uint64_t last = 0;
+    if (!absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) ||
+        !IsValidRange(first, last)) {
+      return false;
+    }
+    set.AddRange(uuid, first, last);
+  }
+  return true;
+}
+
+}  // namespace
+
+std::string FormatUuid(std::string_view uuid) {
+  std::string text = absl::BytesToHexString({uuid.data(), uuid.size()});
+  for (const size_t offset : {20, 16, 12, 8}) text.insert(offset, 1, '-');
+  return text;
+}
+
+StatusOr<GtidSet> GtidSet::Parse(std::string_view text) {
+  GtidSet set;
+  for (const absl::string_view part :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), ',', absl::SkipWhitespace())) {
+    if (ParseUuidRanges(part, set)) continue;
+    return MakeError(errors::kMalformedGtidSet, "Malformed GTID set specification '{}'.",
+                     text.substr(0, 200));
+  }
+  return set;
+}
+
+StatusOr<GtidSet> GtidSet::Decode(std::string_view bytes) {
+  GtidSet set;
+  ByteReader reader(bytes);
+  for (auto uuid_count = reader.ReadFixed<uint64_t>(); uuid_count > 0 && reader.ok();
+       --uuid_count) {
+    const std::string uuid(reader.ReadRaw(kUuidSize));
+    for (auto count = reader.ReadFixed<uint64_t>(); count > 0 && reader.ok(); --count) {
+      const auto first = reader.ReadFixed<uint64_t>();
+      const uint64_t last = reader.ReadFixed<uint64_t>() - 1;
+      IsValidRange(first, last) ? set.AddRange(uuid, first, last) : reader.MarkFailed();
+    }
+  }
+  if (reader.ok() && reader.empty()) return set;
+  return MakeError(errors::kMalformedGtidSet, "The GTID set is malformed, or has tags");
+}
+
+std::string GtidSet::Format() const {
+  std::string text;
+  std::string_view previous_uuid;
+  for (const auto& [start, last] : ranges_) {
+    const auto& [uuid, first] = start;
+    if (std::exchange(previous_uuid, uuid) != uuid) {
+      text += (text.empty() ? "" : ",\n") + FormatUuid(uuid);
+    }
+    text += first == last ? fmt::format(":{}", first) : fmt::format(":{}-{}", first, last);
+  }
+  return text;
+}
+
+std::string GtidSet::Encode() const {
+  std::map<std::string_view, std::vector<uint64_t>> bounds_by_uuid;
+  for (const auto& [start, last] : ranges_) {
+    std::vector<uint64_t>& bounds = bounds_by_uuid[start.first];
+    bounds.insert(bounds.end(), {start.second, last + 1});
+  }
+  std::string bytes;
+  ByteWriter writer(&bytes);
+  writer.WriteFixed<uint64_t>(bounds_by_uuid.size());
+  for (const auto& [uuid, bounds] : bounds_by_uuid) {
+    writer.WriteRaw(uuid);
+    writer.WriteFixed<uint64_t>(bounds.size() / 2);
+    for (const uint64_t bound : bounds) writer.WriteFixed(bound);
+  }
+  return bytes;
+}
+
+void GtidSet::RemoveRange(const std::string& uuid, uint64_t first, uint64_t last) {
+  for (auto next = ranges_.upper_bound({uuid, last}); next != ranges_.begin();) {
+    const auto range = std::prev(next);
+    if (range->first.first != uuid || range->second < first) return;
+    if (range->second > last) ranges_[{uuid, last + 1}] = range->second;
+    if (range->first.second < first) {
+      range->second = first - 1;
+      return;
+    }
+    next = ranges_.erase(range);
+  }
+}
+
+void GtidSet::AddRange(const std::string& uuid, uint64_t first, uint64_t last) {
+  if (last < first) return;
+  for (auto next = ranges_.upper_bound({uuid, last + 1}); next != ranges_.begin();) {
+    const auto range = std::prev(next);
+    if (range->first.first != uuid || range->second + 1 < first) break;
+    first = std::min(first, range->first.second);
+    last = std::max(last, range->second);
+    next = ranges_.erase(range);
+  }
+  ranges_[{uuid, first}] = last;
+}
+
+void GtidSet::AddSet(const GtidSet& other) {
+  for (const auto& [start, last] : other.ranges_) AddRange(start.first, start.second, last);
+}
+
+void GtidSet::SubtractSet(const GtidSet& other) {
+  for (const auto& [start, last] : other.ranges_) RemoveRange(start.first, start.second, last);
+}
+
+bool GtidSet::Contains(const std::string& uuid, uint64_t number) const {
+  auto range = ranges_.upper_bound({uuid, number});
+  if (range == ranges_.begin()) return false;
+  --range;
+  return range->first.first == uuid && range->second >= number;
+}
+
+uint64_t GtidSet::FindFirstMissingNumber(const std::string& uuid) const {
+  const auto range = ranges_.find({uuid, 1});
+  return range == ranges_.end() ? 1 : range->second + 1;
+}
+
+uint64_t GtidSet::GetLastNumber(const std::string& uuid) const {
+  auto range = ranges_.upper_bound({uuid, UINT64_MAX});
+  if (range == ranges_.begin()) return 0;
+  --range;
+  return range->first.first == uuid ? range->second : 0;
+}
+
+}  // namespace twinleaf

@@ -1,0 +1,146 @@
+#include "binlog/indexer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/errors_binlog.h"
+#include "binlog/file_reader.h"
+#include "topology/change_log_state.h"
+
+namespace twinleaf::binlog {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The start of an empty file follows the logs, so that it neither expires nor gets slow to read.
+constexpr Timestamp kMaxEmptyFileAge = 10s / 1us;
+constexpr Duration kMaxPurgePeriod = 1min;
+
+class IndexWriter final : public FileVisitor {
+ public:
+  IndexWriter(const ReaderContext& context, const Stream& stream,
+              const Indexer::Callbacks& callbacks)
+      : context_(context), stream_(stream), callbacks_(callbacks) {}
+
+  Status VisitFile(const FileStart& file) override {
+    file_ = file;
+    return StoreFile(context_, stream_, file_);
+  }
+
+  Status VisitProgress(const ResumePoint& point, const FilePosition& position) override {
+    if (std::exchange(last_gtid_number_, position.last_gtid_number) != position.last_gtid_number) {
+      callbacks_.record_lag(context_.resources.environment.clock->GetWallTime() -
+                            GetCommitTime(point.timestamp));
+    }
+    if (position.last_gtid_number == file_.previous_gtid_number &&
+        point.timestamp > file_.resume_point.timestamp + kMaxEmptyFileAge) {
+      file_.resume_point = point;
+      TL_RETURN_IF_ERROR(StoreFile(context_, stream_, file_));
+    }
+    const MonotonicTime now = context_.GetTime();
+    const Duration period = callbacks_.get_retention_period();
+    if (now - last_purge_time_ < std::min(period, kMaxPurgePeriod)) return OkStatus();
+    last_purge_time_ = now;
+    // The next purge makes up for a failed one.
+    PurgeFiles(context_, stream_,
+               point.timestamp - std::min<Timestamp>(point.timestamp, period / 1us))
+        .IgnoreError();
+    return OkStatus();
+  }
+
+ private:
+  const ReaderContext& context_;
+  const Stream& stream_;
+  const Indexer::Callbacks& callbacks_;
+  FileStart file_;
+  uint64_t last_gtid_number_ = 0;
+  MonotonicTime last_purge_time_ = context_.GetTime();
+};
+
+}  // namespace
+
+Indexer::Indexer(const ddl::Resources& resources, LeafClient& leaves,
+                 io::LongWorkScheduler& scheduler, Callbacks callbacks)
+    : resources_(resources),
+      leaves_(leaves),
+      scheduler_(scheduler),
+      callbacks_(std::move(callbacks)) {
+  const auto schedule_start = [this] {
+    if (!start_timer_.is_pending()) start_timer_.Start(0s, [this] { StartAssignedStreams(); });
+  };
+  schedule_start();
+  resources.control_client->AddMapListener(schedule_start);
+}
+
+bool Indexer::IsAssigned(uint32_t stream_index) const {
+  std::vector<const topology::Node*> nodes;
+  for (const topology::Node& node : resources_.control_client->GetMap()->state().nodes()) {
+    if (node.role() == topology::Node::AGGREGATOR && !node.is_down()) nodes.push_back(&node);
+  }
+  if (nodes.empty()) return false;
+  const topology::Node& node = *nodes[stream_index % nodes.size()];
+  // Thread 0 runs the schema jobs, so it is the last choice.
+  const auto thread =
+      static_cast<ShardIndex>((stream_index / nodes.size() + 1) % std::max(node.shard_count(), 1U));
+  return resources_.transport->GetLocalEndpoint() == rpc::Endpoint{node.id(), thread};
+}
+
+void Indexer::StartAssignedStreams() {
+  const topology::BinaryLogState log =
+      ReadChangeLogState(resources_.control_client->GetMap()->state().catalog()).binary_log();
+  assigned_indexes_.clear();
+  for (uint32_t index = 0; log.start_timestamp() != 0 && index <= log.parallel_stream_count();
+       ++index) {
+    if (!IsAssigned(index)) continue;
+    assigned_indexes_.insert(index);
+    if (!running_indexes_.insert(index).second) continue;
+    fibers_.Start([this, index] {
+      IndexStreamWithRetries(index);
+      running_indexes_.erase(index);
+    });
+  }
+}
+
+void Indexer::IndexStreamWithRetries(uint32_t stream_index) {
+  // The search for missing records reads all logs, so it is repeated rarely.
+  uint64_t unreadable_log_id = 0;
+  MonotonicTime retry_time;
+  for (const io::Clock& clock = *resources_.environment.clock;
+       assigned_indexes_.contains(stream_index); io::SleepFiber(1s)) {
+    const StatusOr<Stream> stream =
+        Stream::Find(*resources_.control_client->GetMap(), stream_index);
+    if (!stream.ok() ||
+        (stream->state().id() == unreadable_log_id && clock.GetMonotonicTime() < retry_time)) {
+      continue;
+    }
+    const Status status = IndexStream(*stream);
+    if (!assigned_indexes_.contains(stream_index)) return;
+    spdlog::warn("stream {} of the binary log is not indexed: {}", stream_index,
+                 GetMessage(status));
+    unreadable_log_id = stream->state().id();
+    retry_time =
+        clock.GetMonotonicTime() + (HasErrorCode(status, errors::kBinaryLogUnreadable) ? 60s : 5s);
+  }
+}
+
+Status Indexer::IndexStream(const Stream& stream) {
+  io::TimeSlice time_slice;
+  const ReaderContext context{resources_, leaves_, [&] {
+                                time_slice.YieldIfExpired(scheduler_);
+                                if (assigned_indexes_.contains(stream.index())) return OkStatus();
+                                return MakeError(errors::kInterrupted,
+                                                 "The stream is no longer assigned to this thread");
+                              }};
+  TL_ASSIGN_OR_RETURN(const std::optional<FileStart> file,
+                      FindFile(context, stream, UINT64_MAX, [](const FileStart&) { return true; }));
+  if (!file) return MakeError(errors::kCorruption, "The index of the binary log has no file");
+  IndexWriter writer(context, stream, callbacks_);
+  return ReadFiles(context, stream, *file, transaction::kMaxTimestamp, writer).status();
+}
+
+}  // namespace twinleaf::binlog

@@ -1,0 +1,86 @@
+#ifndef TWINLEAF_BINLOG_ROW_EVENTS_H_
+#define TWINLEAF_BINLOG_ROW_EVENTS_H_
+
+#include <cstddef>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/status.h"
+#include "binlog/event.h"
+#include "catalog/table.h"
+#include "execution/table_codec.h"
+
+namespace twinleaf::binlog {
+
+// Turns the stored rows of one version of a table into row images, without the hidden columns.
+class TableEncoder {
+ public:
+  explicit TableEncoder(catalog::TablePointer table);
+
+  // Decodes `stored_row` into `*row`, and replaces `*image`.
+  Status EncodeRow(std::string_view stored_row, Row* row, std::string* image) const;
+  // Returns whether the rows differ in a column of a unique index.
+  bool ChangesUniqueKey(RowView old_row, RowView new_row) const;
+  Event MakeRowsEvent(EventType type, std::string_view images, bool ends_statement) const;
+
+  const catalog::Table& table() const { return *table_; }
+  const Event& table_map_event() const { return table_map_event_; }
+
+ private:
+  void WriteTableId(ByteWriter& writer) const;
+  void WriteOptionalMetadata(ByteWriter& writer) const;
+
+  const catalog::TablePointer table_;
+  const execution::IndexCodec codec_;
+  std::vector<uint32_t> visible_positions_;
+  std::vector<uint32_t> unique_key_positions_;
+  Event table_map_event_{EventType::kTableMap};
+};
+
+// Collects the net changes of one transaction, and orders them so that a replica can apply one
+// after the other without a transient duplicate key: deletions, updates, insertions.
+class RowEventBuilder {
+ public:
+  // An empty argument is an absent row. A change of only hidden columns is omitted. `table` must
+  // stay valid until TakeEvents().
+  Status AddChange(const TableEncoder& table, std::optional<std::string_view> old_row,
+                   std::optional<std::string_view> new_row);
+
+  // Returns the events from BEGIN to the commit, or none if no row has changed.
+  std::vector<Event> TakeEvents(uint64_t transaction_id);
+
+  // The bytes of the collected images.
+  size_t size() const { return size_; }
+
+ private:
+  enum class Phase : uint8_t { kDelete, kUpdate, kInsert };
+  struct RowGroup {
+    const TableEncoder* table = nullptr;
+    std::vector<std::string> chunks;  // The images of one event each.
+  };
+  struct KeyUpdate {
+    const TableEncoder* table = nullptr;
+    std::string old_image;
+    std::string new_image;
+  };
+
+  void AddImages(Phase phase, const TableEncoder& table, std::string_view images);
+  void AddKeyUpdates();
+
+  std::map<std::pair<Phase, TableId>, RowGroup> groups_;
+  // The updates that change a unique key. Those of one table can exchange their keys.
+  std::map<TableId, std::vector<KeyUpdate>> key_updates_;
+  size_t size_ = 0;
+  Row old_row_;
+  Row new_row_;
+  std::string old_image_;
+  std::string new_image_;
+};
+
+}  // namespace twinleaf::binlog
+
+#endif  // TWINLEAF_BINLOG_ROW_EVENTS_H_

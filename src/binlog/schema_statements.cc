@@ -1,0 +1,274 @@
+#include "binlog/schema_statements.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <iterator>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "ddl/names.h"
+#include "introspection/definition_text.h"
+#include "sql/formatter.h"
+#include "types/format.h"
+#include "types/row_encoding.h"
+
+namespace twinleaf::binlog {
+namespace {
+
+using catalog::Catalog;
+using catalog::Column;
+using catalog::Table;
+using catalog::TablePointer;
+using introspection::TableElement;
+using sql::QuoteIdentifier;
+using Clauses = std::vector<std::string>;
+
+template <typename Object>
+std::string QualifyName(const Object& object) {
+  return QuoteIdentifier(object.database) + "." + QuoteIdentifier(object.name);
+}
+
+Table RemoveDistribution(Table table) {
+  table.is_reference = table.has_explicit_shard_key = false;
+  for (catalog::Index& index : table.indexes) index.is_global = false;
+  return table;
+}
+
+// The text names the collation, so it does not depend on the table's.
+std::string FormatColumn(const Column& column) {
+  return introspection::FormatColumn({}, column, {});
+}
+
+// Returns the visible column of `old_table` whose values `column` takes over.
+std::optional<uint32_t> FindSourceColumn(const Table& old_table, const Column& column) {
+  const std::optional<uint32_t> position = old_table.FindColumnById(column.id);
+  if (!position || !old_table.columns[*position].is_hidden) return position;
+  const Column& hidden = old_table.columns[*position];
+  if (hidden.generation_mode != catalog::GenerationMode::kEveryWrite) return std::nullopt;
+  for (uint32_t i = 0; i < old_table.columns.size(); ++i) {
+    if (hidden.generation_expression == QuoteIdentifier(old_table.columns[i].name)) return i;
+  }
+  return std::nullopt;
+}
+
+// The clauses of up to three ALTER TABLE statements.
+class TableAlteration {
+ public:
+  TableAlteration(const Table& old_table, const Table& new_table, bool ignores_constraints)
+      : old_(old_table), new_(new_table) {
+    AddColumnClauses();
+    const auto old_elements = introspection::ListTableElements(RemoveDistribution(old_));
+    const auto new_elements = introspection::ListTableElements(RemoveDistribution(new_));
+    const auto is_unchanged = [&](const TableElement& element, const auto& others) {
+      return (ignores_constraints && element.is_constraint) ||
+             std::ranges::count(others, element.definition, &TableElement::definition) != 0;
+    };
+    for (const TableElement& element : old_elements) {
+      if (is_unchanged(element, new_elements)) continue;
+      (element.is_constraint ? first : main).push_back("DROP " + element.reference);
+    }
+    for (const TableElement& element : new_elements) {
+      if (is_unchanged(element, old_elements)) continue;
+      (element.is_constraint ? last : main).push_back("ADD " + element.definition);
+    }
+    if (old_.collation != new_.collation) main.push_back("COLLATE=" + new_.collation);
+    if (old_.comment != new_.comment) main.push_back("COMMENT=" + QuoteString(new_.comment));
+    if (old_.auto_increment_start != new_.auto_increment_start) {
+      main.push_back(fmt::format("AUTO_INCREMENT={}", new_.auto_increment_start));
+    }
+  }
+
+  // MySQL cannot drop and add a constraint of one name in the same statement.
+  Clauses first;
+  Clauses main;
+  Clauses last;
+
+ private:
+  void AddColumnClauses() {
+    std::set<uint32_t> unplaced_positions;
+    for (const Column& column : new_.columns) {
+      const std::optional<uint32_t> source = FindSourceColumn(old_, column);
+      if (source && !column.is_hidden) unplaced_positions.insert(*source);
+    }
+    for (uint32_t i = 0; i < old_.columns.size(); ++i) {
+      if (old_.columns[i].is_hidden || unplaced_positions.contains(i)) continue;
+      main.push_back("DROP COLUMN " + QuoteIdentifier(old_.columns[i].name));
+    }
+    std::string position = "FIRST";
+    for (const Column& column : new_.columns) {
+      if (column.is_hidden) continue;
+      if (const std::optional<uint32_t> source = FindSourceColumn(old_, column)) {
+        const Column& old_column = old_.columns[*source];
+        const bool has_moved = unplaced_positions.find(*source) != unplaced_positions.begin();
+        if (has_moved || FormatColumn(old_column) != FormatColumn(column)) {
+          main.push_back(fmt::format("CHANGE COLUMN {} {}{}", QuoteIdentifier(old_column.name),
+                                     FormatColumn(column), has_moved ? " " + position : ""));
+        }
+        unplaced_positions.erase(*source);
+      } else {
+        main.push_back(fmt::format("ADD COLUMN {} {}", FormatAddedColumn(column), position));
+      }
+      position = "AFTER " + QuoteIdentifier(column.name);
+    }
+  }
+
+  // Existing rows must get the value that CURRENT_TIMESTAMP had when the schema change began.
+  std::string FormatAddedColumn(const Column& column) {
+    if (column.initial_value.empty() || introspection::DescribeDefault(column, {}).kind !=
+                                            introspection::DefaultDescription::Kind::kCurrentTime) {
+      return FormatColumn(column);
+    }
+    last.push_back("MODIFY COLUMN " + FormatColumn(column));
+    Value value;
+    ByteReader reader(column.initial_value);
+    ReadValue(reader, &value);
+    return fmt::format("{} {} NULL DEFAULT '{}'", QuoteIdentifier(column.name),
+                       FormatType(column.type), FormatValue(value, column.type));
+  }
+
+  const Table& old_;
+  const Table& new_;
+};
+
+class StatementCollector {
+ public:
+  StatementCollector(const Catalog& old_catalog, const Catalog& new_catalog)
+      : old_(old_catalog), new_(new_catalog) {}
+
+  std::vector<SchemaStatement> CollectStatements() && {
+    for (const auto& [name, database] : new_.databases()) AddDatabaseStatement(database);
+    for (const auto& [name, database] : old_.databases()) AddDropStatements(database);
+    std::vector<std::pair<TablePointer, TablePointer>> changed_tables;
+    std::vector<TablePointer> created_tables;
+    for (const auto& [id, table] : new_.tables()) {
+      const TablePointer old_table = FindVisibleTable(old_, id);
+      if (old_table == table || ddl::IsInternalName(table->database)) continue;
+      if (old_table == nullptr) {
+        created_tables.push_back(table);
+        continue;
+      }
+      changed_tables.emplace_back(old_table, table);
+      if (QualifyName(*old_table) != QualifyName(*table)) renames_.emplace_back(old_table, table);
+    }
+    for (const auto& [old_table, table] : changed_tables) AddAlterStatements(*old_table, *table);
+    AddRenameStatement();
+    for (const TablePointer& table : created_tables) {
+      AddStatement(table->database,
+                   introspection::FormatCreateTable(RemoveDistribution(*table), {}));
+    }
+    for (const auto& [name, database] : new_.databases()) {
+      for (const auto& [view_name, view] : database.views) AddViewStatement(view);
+    }
+    return std::move(statements_);
+  }
+
+ private:
+  void AddStatement(const std::string& database, std::string text) {
+    if (!ddl::IsInternalName(database)) statements_.push_back({database, std::move(text)});
+  }
+
+  void AddDatabaseStatement(const catalog::Database& database) {
+    const catalog::Database* old_database = old_.FindDatabase(database.name);
+    if (old_database != nullptr && old_database->collation == database.collation) return;
+    const CollationInfo& collation = introspection::GetNamedCollation(database.collation);
+    AddStatement(database.name, fmt::format("{} DATABASE {} CHARACTER SET {} COLLATE {}",
+                                            old_database == nullptr ? "CREATE" : "ALTER",
+                                            QuoteIdentifier(database.name),
+                                            collation.character_set_name, collation.name));
+  }
+
+  void AddDropStatements(const catalog::Database& database) {
+    if (new_.FindDatabase(database.name) == nullptr) {
+      return AddStatement(database.name, "DROP DATABASE " + QuoteIdentifier(database.name));
+    }
+    for (const auto& [name, view] : database.views) {
+      if (new_.FindView(database.name, name) != nullptr) continue;
+      AddStatement(database.name, "DROP VIEW IF EXISTS " + QuoteIdentifier(name));
+    }
+    for (const auto& [name, table] : database.tables) {
+      if (new_.FindTable(table->id) != nullptr) continue;
+      AddStatement(database.name, "DROP TABLE " + QuoteIdentifier(name));
+    }
+  }
+
+  void AddAlterStatements(const Table& old_table, const Table& table) {
+    const std::string name = QuoteIdentifier(old_table.name);
+    if (std::ranges::count(old_table.indexes, table.GetPrimaryIndex().id, &catalog::Index::id) ==
+        0) {
+      AddStatement(old_table.database, "TRUNCATE TABLE " + name);
+    }
+    // MySQL's RENAME TABLE adapts the names in constraints by itself.
+    const bool ignores_constraints = !renames_.empty() &&
+                                     old_table.foreign_keys.size() == table.foreign_keys.size() &&
+                                     introspection::ListTableElements(old_table).size() ==
+                                         introspection::ListTableElements(table).size();
+    const TableAlteration alteration(old_table, table, ignores_constraints);
+    for (const Clauses* clauses : {&alteration.first, &alteration.main, &alteration.last}) {
+      if (clauses->empty()) continue;
+      AddStatement(old_table.database,
+                   fmt::format("ALTER TABLE {} {}", name, fmt::join(*clauses, ", ")));
+    }
+  }
+
+  void AddRenameStatement() {
+    if (renames_.empty()) return;
+    Clauses clauses;
+    Clauses deferred_clauses;
+    for (const auto& [old_table, table] : renames_) {
+      std::string target = QualifyName(*table);
+      if (old_.FindTable(table->database, table->name) != nullptr) {
+        const std::string temporary_name =
+            fmt::format("{}.`#rename_{}`", QuoteIdentifier(table->database), table->id);
+        deferred_clauses.push_back(
+            fmt::format("{} TO {}", temporary_name, std::exchange(target, temporary_name)));
+      }
+      clauses.push_back(fmt::format("{} TO {}", QualifyName(*old_table), target));
+    }
+    std::ranges::move(deferred_clauses, std::back_inserter(clauses));
+    AddStatement(renames_[0].second->database,
+                 fmt::format("RENAME TABLE {}", fmt::join(clauses, ", ")));
+  }
+
+  void AddViewStatement(const catalog::View& view) {
+    const catalog::View* old_view = old_.FindView(view.database, view.name);
+    if ((old_view != nullptr && old_view->query.text() == view.query.text() &&
+         old_view->column_names == view.column_names) ||
+        !added_views_.insert(&view).second) {
+      return;
+    }
+    for (const auto& [database, name] : view.sources) {
+      if (const catalog::View* source = new_.FindView(database, name)) AddViewStatement(*source);
+    }
+    Clauses columns(view.column_names.size());
+    std::ranges::transform(view.column_names, columns.begin(), QuoteIdentifier);
+    // The log has no accounts, so a replica may lack the definer.
+    AddStatement(
+        view.database,
+        fmt::format(
+            "CREATE OR REPLACE DEFINER=`root`@`localhost` SQL SECURITY INVOKER VIEW {} ({}) AS {}",
+            QuoteIdentifier(view.name), fmt::join(columns, ","), view.query.text()));
+  }
+
+  const Catalog& old_;
+  const Catalog& new_;
+  std::vector<std::pair<TablePointer, TablePointer>> renames_;
+  std::set<const catalog::View*> added_views_;
+  std::vector<SchemaStatement> statements_;
+};
+
+}  // namespace
+
+TablePointer FindVisibleTable(const Catalog& catalog, TableId id) {
+  const TablePointer table = catalog.FindTable(id);
+  return table == nullptr || ddl::IsInternalName(table->database) ? nullptr : table;
+}
+
+std::vector<SchemaStatement> DescribeSchemaChange(const Catalog& old_catalog,
+                                                  const Catalog& new_catalog) {
+  return StatementCollector(old_catalog, new_catalog).CollectStatements();
+}
+
+}  // namespace twinleaf::binlog

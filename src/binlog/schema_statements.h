@@ -1,0 +1,26 @@
+#ifndef TWINLEAF_BINLOG_SCHEMA_STATEMENTS_H_
+#define TWINLEAF_BINLOG_SCHEMA_STATEMENTS_H_
+
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+
+namespace twinleaf::binlog {
+
+struct SchemaStatement {
+  std::string database;  // The default database.
+  std::string text;
+};
+
+// Returns the table `id` of `catalog`, or null if there is none that clients can see.
+catalog::TablePointer FindVisibleTable(const catalog::Catalog& catalog, TableId id);
+
+// Returns the statements with which MySQL gets from the visible definitions of `old_catalog` to
+// those of its successor. They have no syntax that MySQL lacks.
+std::vector<SchemaStatement> DescribeSchemaChange(const catalog::Catalog& old_catalog,
+                                                  const catalog::Catalog& new_catalog);
+
+}  // namespace twinleaf::binlog
+
+#endif  // TWINLEAF_BINLOG_SCHEMA_STATEMENTS_H_

@@ -1,0 +1,76 @@
+#include "binlog/stream.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "base/errors.h"
+#include "base/errors_binlog.h"
+#include "ddl/parallel.h"
+#include "io/fiber.h"
+#include "topology/change_log_state.h"
+
+namespace twinleaf::binlog {
+
+StatusOr<Stream> Stream::Find(const topology::ClusterMap& map, uint32_t index) {
+  Stream stream;
+  stream.index_ = index;
+  stream.state_ = ReadChangeLogState(map.state().catalog()).binary_log();
+  if (stream.state_.start_timestamp() == 0) {
+    return MakeError(errors::kNoBinaryLog, "You are not using binary logging");
+  }
+  const uint32_t parallel_count = stream.state_.parallel_stream_count();
+  if (index > parallel_count) {
+    return MakeError(errors::kNoBinaryLog,
+                     "The binary log has no stream {}: it was started with "
+                     "binlog_parallel_streams = {}",
+                     index, parallel_count);
+  }
+  ByteWriter writer(&stream.uuid_);
+  writer.WriteBigEndian(stream.state_.id());
+  writer.WriteBigEndian(map.state().cluster_id() << 8 | index);
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
+    if (index == 0 || id % parallel_count == index - 1) stream.partitions_.push_back(id);
+  }
+  return stream;
+}
+
+Status Stream::CheckValidity(const topology::ClusterMap& map) const {
+  if (ReadChangeLogState(map.state().catalog()).binary_log().id() != state_.id()) {
+    return MakeError(errors::kBinaryLogUnreadable, "The binary log has been turned off");
+  }
+  if (SumLossEpochs(map.state()) == state_.loss_epoch_sum()) return OkStatus();
+  return MakeError(errors::kBinaryLogUnreadable,
+                   "The binary log has ended, because a forced recovery may have lost changes that "
+                   "it has. Set log_bin to OFF and to ON, and take a new snapshot");
+}
+
+// A position of an earlier activation must not be valid in this one.
+std::string Stream::FormatFileName(uint64_t file_number) const {
+  return fmt::format("binlog-{:08x}{}.{:06}", state_.id() >> 32,
+                     index_ == 0 ? "" : fmt::format("-{:02}", index_), file_number);
+}
+
+std::optional<uint64_t> Stream::ParseFileName(std::string_view name) const {
+  const std::string_view digits = name.substr(name.rfind('.') + 1);
+  uint64_t number = 0;
+  std::from_chars(digits.begin(), digits.end(), number);
+  return number != 0 && name == FormatFileName(number) ? std::optional(number) : std::nullopt;
+}
+
+// Replicas have small ids, and some clients read an id as a signed number.
+uint32_t Stream::GetServerId() const {
+  constexpr uint32_t kMinServerId = 1U << 30;
+  return kMinServerId + state_.id() % (kMinServerId / 2) + index_;
+}
+
+Status ReaderContext::RunWithRetries(absl::FunctionRef<Status()> attempt) const {
+  while (true) {
+    Status status = attempt();
+    if (!ddl::IsTransient(status)) return status;
+    io::SleepFiber(ddl::kRetryDelay);
+    TL_RETURN_IF_ERROR(check_interrupt());
+  }
+}
+
+}  // namespace twinleaf::binlog

@@ -1,0 +1,274 @@
+#include "binlog/transaction_reader.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "access/key_class.h"
+#include "base/errors_binlog.h"
+#include "binlog/change_source.h"
+#include "binlog/row_events.h"
+#include "binlog/schema_history.h"
+#include "binlog/schema_statements.h"
+#include "catalog/entry_format.h"
+#include "storage/write_batch.h"
+#include "topology/change_log_state.h"
+
+namespace twinleaf::binlog {
+namespace {
+
+using storage::Mutation;
+using transaction::MergedChange;
+using transaction::PartitionChange;
+using StoredRow = std::optional<std::string_view>;
+
+constexpr size_t kMaxLoadTransactionSize = size_t{4} << 20;
+
+struct EntryChange {
+  PartitionId partition = 0;
+  std::string_view key;
+  StoredRow new_value;
+  std::optional<StoredRow> old_value;  // Empty if the log has no before-image.
+};
+
+StoredRow GetValue(const Mutation& mutation) {
+  return mutation.kind == Mutation::Kind::kPut ? StoredRow(mutation.value) : std::nullopt;
+}
+
+Status VisitEntries(const MergedChange& commit,
+                    absl::FunctionRef<Status(const EntryChange&)> visit) {
+  Status status;
+  for (const PartitionChange& change : commit.partitions) {
+    absl::InlinedVector<Mutation, 8> images;
+    storage::VisitMutations(change.before_images,
+                            [&](const Mutation& image) { images.push_back(image); });
+    const Mutation* image = images.begin();
+    storage::VisitMutations(change.rows, [&](const Mutation& mutation) {
+      EntryChange entry{change.partition, mutation.key, GetValue(mutation)};
+      if (image != images.end() && image->key == mutation.key)
+        entry.old_value.emplace(GetValue(*image++));
+      if (status.ok()) status = visit(entry);
+    });
+  }
+  return status;
+}
+
+class SingleEntryCursor final : public Cursor {
+ public:
+  SingleEntryCursor(std::string_view key, std::string_view value) {
+    key_ = key;
+    value_ = value;
+  }
+
+  bool Next() override { return !std::exchange(has_started_, true); }
+
+ private:
+  bool has_started_ = false;
+};
+
+// Some tables, by the storage ids of their rows.
+class TableSet {
+ public:
+  void AddTable(const catalog::TablePointer& table) {
+    tables_[table->GetPrimaryIndex().id] = {table};
+  }
+
+  // Returns null unless `key` is that of a row. Only one copy of a reference table counts.
+  const TableEncoder* FindEncoder(PartitionId partition, std::string_view key) {
+    const auto entry = tables_.find(access::GetStorageId(key));
+    if (entry == tables_.end()) return nullptr;
+    auto& [table, encoder] = entry->second;
+    if (table->is_reference && partition != 0) return nullptr;
+    if (encoder == nullptr) encoder = std::make_unique<TableEncoder>(table);
+    return encoder.get();
+  }
+
+ private:
+  struct Entry {
+    catalog::TablePointer table;
+    std::unique_ptr<TableEncoder> encoder;
+  };
+
+  absl::flat_hash_map<catalog::StorageId, Entry> tables_;
+};
+
+class TransactionReader {
+ public:
+  TransactionReader(const ReaderContext& context, const Stream& stream, TransactionVisitor& visitor)
+      : context_(context), stream_(stream), visitor_(visitor), schema_(context) {}
+
+  Status Read(const ResumePoint& start, Timestamp end_timestamp) {
+    TL_RETURN_IF_ERROR(schema_.Open(start.schema_sequence_number));
+    IndexTables();
+    skipped_transaction_count_ = start.transaction_count;
+    return ReadCommits(
+        context_, stream_, start.timestamp, end_timestamp,
+        [this](const MergedChange& commit) { return AddCommit(commit); },
+        [this](Timestamp timestamp) {
+          if (skipped_transaction_count_ > 0) return OkStatus();
+          return visitor_.VisitProgress({timestamp, schema_.sequence_number()});
+        });
+  }
+
+ private:
+  void IndexTables() {
+    tables_ = {};
+    for (const auto& [id, table] : schema_.catalog()->tables()) {
+      if (FindVisibleTable(*schema_.catalog(), id) != nullptr) tables_.AddTable(table);
+    }
+  }
+
+  Status AddCommit(const MergedChange& commit) {
+    if (std::exchange(timestamp_, commit.timestamp) != commit.timestamp) {
+      point_ = {timestamp_ - 1, schema_.sequence_number()};
+    }
+    std::optional<access::LoadId> load_id;
+    TL_RETURN_IF_ERROR(VisitEntries(commit, [&](const EntryChange& entry) {
+      if (entry.new_value && entry.key.starts_with(topology::kSchemaChangePrefix)) {
+        return AddSchemaChange(*entry.new_value);
+      }
+      if (CommitsLoad(entry)) load_id = access::GetStorageId(entry.key);
+      return AddRow(tables_, entry);
+    }));
+    TL_RETURN_IF_ERROR(EmitRows());
+    return load_id ? EmitLoad(*load_id) : OkStatus();
+  }
+
+  Status AddRow(TableSet& tables, const EntryChange& entry) {
+    constexpr uint32_t kRowsPerInterruptCheck = 256;
+    const TableEncoder* encoder = tables.FindEncoder(entry.partition, entry.key);
+    if (encoder == nullptr) return OkStatus();
+    if (!entry.old_value) {
+      return MakeError(errors::kBinaryLogUnreadable,
+                       "The log of partition {} lacks the old value of a row of table '{}'",
+                       entry.partition, encoder->table().name);
+    }
+    if (++row_count_ % kRowsPerInterruptCheck == 0) TL_RETURN_IF_ERROR(context_.check_interrupt());
+    return rows_.AddChange(*encoder, *entry.old_value, entry.new_value);
+  }
+
+  Status EmitRows() { return EmitTransaction(rows_.TakeEvents(timestamp_)); }
+
+  Status EmitTransaction(const std::vector<Event>& events) {
+    if (events.empty()) return OkStatus();
+    const ResumePoint start = point_;
+    ++point_.transaction_count;
+    if (skipped_transaction_count_ == 0)
+      return visitor_.VisitTransaction(timestamp_, start, events);
+    --skipped_transaction_count_;
+    return OkStatus();
+  }
+
+  Status AddSchemaChange(std::string_view stored_attempt) {
+    TL_ASSIGN_OR_RETURN(const auto attempt,
+                        catalog::ParseEntry<topology::SchemaChange>(stored_attempt));
+    const catalog::CatalogPointer old_catalog = schema_.catalog();
+    TL_RETURN_IF_ERROR(schema_.ApplyAttempt(attempt));
+    if (schema_.catalog() == old_catalog) return OkStatus();
+    IndexTables();
+    for (const auto& [database, text] : DescribeSchemaChange(*old_catalog, *schema_.catalog())) {
+      TL_RETURN_IF_ERROR(EmitTransaction({MakeQueryEvent(database, text)}));
+    }
+    // RESTORE fills its tables before it publishes them.
+    TableSet published_tables;
+    std::optional<TableId> first_id;
+    for (const auto& [id, old_table] : old_catalog->tables()) {
+      const catalog::TablePointer table = FindVisibleTable(*schema_.catalog(), id);
+      if (table == nullptr || FindVisibleTable(*old_catalog, id) != nullptr) continue;
+      published_tables.AddTable(table);
+      first_id = first_id.value_or(id);
+    }
+    if (!first_id) return OkStatus();
+    return EmitEarlierRows(*first_id, {std::string(1, access::kLoadKeyPrefix), ""},
+                           published_tables,
+                           /*includes_commits=*/true);
+  }
+
+  // See ddl/load/load_commit.h.
+  bool CommitsLoad(const EntryChange& entry) const {
+    if (entry.key.size() != access::kIndexPrefixSize || !entry.new_value ||
+        entry.old_value.value_or(std::nullopt).has_value()) {
+      return false;
+    }
+    ByteReader outcome(*entry.new_value);
+    return std::ranges::any_of(schema_.catalog()->table_locks(),
+                               [&](const catalog::TableLock& lock) {
+                                 return lock.is_load &&
+                                        lock.storage_id == access::GetStorageId(entry.key);
+                               }) &&
+           ReadStatus(outcome).ok();
+  }
+
+  Status EmitLoad(access::LoadId id) {
+    return EmitEarlierRows(id, access::GetBlockRange(id), tables_, /*includes_commits=*/false);
+  }
+
+  // Reads the logs again from the allocation of `first_id`, and emits the rows of `tables` that the
+  // blocks in `block_range` have. So no reader holds a load that it does not know to be committed.
+  Status EmitEarlierRows(uint32_t first_id, const KeyRange& block_range, TableSet& tables,
+                         bool includes_commits) {
+    TL_ASSIGN_OR_RETURN(const Timestamp start_timestamp, schema_.FindAllocationTimestamp(first_id));
+    // A block is stored again if the outcome of its transaction was unknown.
+    absl::flat_hash_set<std::pair<PartitionId, std::string>> seen_blocks;
+    const auto add_entry = [&](const EntryChange& entry) {
+      if (!block_range.Contains(entry.key))
+        return includes_commits ? AddRow(tables, entry) : OkStatus();
+      const std::string_view block = entry.new_value.value_or("");
+      if (block.empty() || !seen_blocks.emplace(entry.partition, entry.key).second)
+        return OkStatus();
+      access::RunMerger rows(std::make_unique<SingleEntryCursor>(entry.key, block));
+      while (rows.Next()) {
+        TL_RETURN_IF_ERROR(AddRow(
+            tables, {entry.partition, rows.key(), rows.value(), std::make_optional(StoredRow())}));
+      }
+      return rows.status();
+    };
+    TL_RETURN_IF_ERROR(ReadCommits(
+        context_, stream_, start_timestamp, timestamp_,
+        [&](const MergedChange& commit) {
+          // Only insertions can share a transaction, because it changes each row at most once.
+          if (includes_commits && TouchesTables(commit, tables)) {
+            TL_RETURN_IF_ERROR(EmitRows());
+          }
+          TL_RETURN_IF_ERROR(VisitEntries(commit, add_entry));
+          return rows_.size() < kMaxLoadTransactionSize ? OkStatus() : EmitRows();
+        },
+        [](Timestamp) { return OkStatus(); }));
+    return EmitRows();
+  }
+
+  static bool TouchesTables(const MergedChange& commit, TableSet& tables) {
+    bool has_row = false;
+    VisitEntries(commit, [&](const EntryChange& entry) {
+      has_row |= tables.FindEncoder(entry.partition, entry.key) != nullptr;
+      return OkStatus();
+    }).IgnoreError();
+    return has_row;
+  }
+
+  const ReaderContext& context_;
+  const Stream& stream_;
+  TransactionVisitor& visitor_;
+  SchemaHistory schema_;
+  TableSet tables_;
+  RowEventBuilder rows_;
+  Timestamp timestamp_ = 0;                 // Of the current commit.
+  ResumePoint point_;                       // Before the next transaction of that commit.
+  uint64_t skipped_transaction_count_ = 0;  // Those that remain to be skipped.
+  uint32_t row_count_ = 0;
+};
+
+}  // namespace
+
+Status ReadTransactions(const ReaderContext& context, const Stream& stream,
+                        const ResumePoint& start, Timestamp end_timestamp,
+                        TransactionVisitor& visitor) {
+  return TransactionReader(context, stream, visitor).Read(start, end_timestamp);
+}
+
+}  // namespace twinleaf::binlog

@@ -1,0 +1,24 @@
+import pytest
+
+from tests.cluster.binary_log.replica import run_gtid_server
+from tests.cluster.harness import query
+from tests.conftest import FIRST_PORT, run_cluster
+from tests.differential.reference import MYSQLD
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """A cluster with a binary log and 4 parallel streams that the tests of a module share."""
+    with run_cluster(FIRST_PORT + 700, leaves=2, threads=2, partitions=8) as logging_cluster:
+        with logging_cluster.connect() as connection:
+            query(connection, "SET GLOBAL binlog_parallel_streams = 4, GLOBAL log_bin = ON")
+        yield logging_cluster
+
+
+@pytest.fixture(scope="module")
+def mysql():
+    """A connection to a MySQL 8.4 server with GTIDs."""
+    if not MYSQLD.exists():
+        pytest.skip(f"needs MySQL 8.4 at {MYSQLD}")
+    with run_gtid_server(FIRST_PORT + 898) as connection:
+        yield connection

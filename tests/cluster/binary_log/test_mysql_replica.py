@@ -1,0 +1,200 @@
+"""A MySQL 8.4 replica has the same definitions and rows after each kind of change."""
+
+import json
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.cluster.binary_log.replica import assert_equal_rows, follow_cluster, wait_for_replica
+from tests.cluster.harness import query
+
+LARGE_DOCUMENT = json.dumps({"long": "x" * 70_000, "numbers": [1, -70_000, 2**40], "flag": True})
+VALUES_BY_TYPE = {
+    "TINYINT": ["-128", "127"],
+    "SMALLINT UNSIGNED": ["65535", "0"],
+    "MEDIUMINT": ["-8388608", "8388607"],
+    "INT": ["-2147483648", "1"],
+    "BIGINT UNSIGNED": ["18446744073709551615", "0"],
+    "YEAR": ["0", "1901", "2155"],
+    "BIT(1)": ["1", "0"],
+    "BIT(17)": ["65537", "2"],
+    "BIT(64)": ["18446744073709551615", "256"],
+    "DECIMAL(5,5)": ["-0.00001", "0"],
+    "DECIMAL(18,0)": ["999999999999999999", "-1"],
+    "DECIMAL(65,30)": ["-12345678901234567890123456789012345.123456789012345678901234567891", "1"],
+    "FLOAT": ["1.5", "-3e38"],
+    "DOUBLE": ["1e-300", "0.1"],
+    "DATE": ["'0000-00-00'", "'9999-12-31'"],
+    "DATETIME": ["'0000-00-00'", "'2024-02-29 23:59:59'"],
+    "DATETIME(3)": ["'1000-01-01 00:00:00.001'"],
+    "TIMESTAMP(6) NULL": ["'0000-00-00'", "'2038-01-19 03:14:07.999999'"],
+    "TIME": ["'-838:59:59'", "'00:00:01'"],
+    "TIME(1)": ["'-00:00:00.1'", "'-01:00:01'", "'100:00:00.9'"],
+    "TIME(4)": ["'-12:34:56.7891'"],
+    "TIME(6)": ["'-00:00:01.000001'", "'-00:00:02'", "'12:00:00.5'"],
+    "CHAR(3)": ["'ä😀'", "''"],
+    "CHAR(255)": ["REPEAT('😀', 255)"],
+    "BINARY(4)": ["0x0100"],
+    "VARCHAR(63)": ["'a '"],
+    "VARCHAR(64)": ["REPEAT('😀', 64)"],
+    "VARCHAR(255) CHARACTER SET latin1": ["'Grüße €'"],
+    "TINYTEXT": ["'x'"],
+    "TEXT CHARACTER SET latin1": ["REPEAT('é', 300)"],
+    "MEDIUMBLOB": ["REPEAT(0xff, 70000)"],
+    "LONGTEXT": ["''"],
+    "ENUM('a','b')": ["'b'", "'invalid'"],
+    f"ENUM({','.join(repr(f'e{i}') for i in range(300))})": ["'e299'"],
+    f"SET({','.join(repr(f's{i}') for i in range(40))})": ["'s0,s39'", "''"],
+    "SET('x','y')": ["'y'"],
+    "JSON": [
+        f"'{LARGE_DOCUMENT}'",
+        """'[null, false, -1, 1.5, 18446744073709551615, {"bb": {}, "a": []}]'""",
+        "JSON_ARRAY(-12.50, DATE '2020-01-02', TIME '-01:02:03', TIMESTAMP '2020-01-02 03:04:05')",
+    ],
+}
+SCHEMA_CHANGES = """
+CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, b VARCHAR(9), GLOBAL KEY (b), SHARD KEY (id))
+INSERT INTO t VALUES (1, 10, 'x'), (2, 20, 'y'), (3, 30, NULL)
+ALTER TABLE t ADD c INT DEFAULT 7 AFTER id, ADD d DATETIME(6) NOT NULL DEFAULT NOW(6)
+UPDATE t SET a = a + 1
+ALTER TABLE t CHANGE a amount DECIMAL(9,2) NOT NULL FIRST, DROP b, ADD UNIQUE u (amount)
+UPDATE t SET amount = amount + 10 ORDER BY amount DESC
+ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount), COMMENT 'it''s'
+UPDATE t SET id = id + 10
+ALTER TABLE t ADD CHECK (c > 0), RENAME COLUMN d TO created, RENAME INDEX u TO v
+CREATE REFERENCE TABLE parent (id INT PRIMARY KEY)
+CREATE TABLE child (parent_id INT, FOREIGN KEY (parent_id) REFERENCES parent (id) ON DELETE CASCADE)
+INSERT INTO parent VALUES (1), (2)
+INSERT INTO child VALUES (1), (1), (2), (2)
+DELETE FROM parent WHERE id = 1
+DELETE FROM child LIMIT 1
+RENAME TABLE parent TO swap, child TO parent, swap TO child
+ALTER TABLE parent DROP FOREIGN KEY parent_ibfk_1
+CREATE TABLE copy AS SELECT id, amount FROM t
+CREATE VIEW total AS SELECT SUM(amount) AS amount FROM copy
+TRUNCATE TABLE copy
+INSERT INTO copy VALUES (5, 5)
+DROP VIEW total
+DROP TABLE copy, parent
+""".strip().splitlines()
+
+
+@pytest.fixture(scope="module")
+def replica(cluster, mysql):
+    follow_cluster(mysql, cluster, 1)
+    return mysql
+
+
+@pytest.fixture
+def compare_replica(replica, connection, database):
+    def compare():
+        wait_for_replica(replica, connection)
+        assert_equal_rows(connection, replica, database)
+
+    return compare
+
+
+def describe_tables(connection, database):
+    lines = []
+    for name, _ in query(
+        connection, f"SHOW FULL TABLES FROM {database} WHERE Table_type != 'VIEW'"
+    ):
+        text = query(connection, f"SHOW CREATE TABLE {database}.{name}")[0][1]
+        lines += re.findall(r"^  (`.*?),?$", text, re.MULTILINE)
+        lines += re.findall(r"(?<!SHARD )KEY .*?\)|CONSTRAINT `\w+`|COMMENT=", text)
+    return lines
+
+
+def create_table_of_all_types(connection):
+    query(connection, "SET sql_mode = ''")
+    columns = ", ".join(f"c{index} {name}" for index, name in enumerate(VALUES_BY_TYPE))
+    query(connection, f"CREATE TABLE t (id INT, {columns})")
+    for index in range(4):
+        row = (
+            values[index] if index < len(values) else "NULL" for values in VALUES_BY_TYPE.values()
+        )
+        query(connection, f"INSERT IGNORE INTO t VALUES ({index}, {', '.join(row)})")
+
+
+def test_all_types(connection, compare_replica):
+    create_table_of_all_types(connection)
+    compare_replica()
+    # Without a primary key, the replica finds each row by all of its old values.
+    query(connection, "UPDATE t SET id = id + 10")
+    compare_replica()
+
+
+def test_schema_changes(connection, database, replica, compare_replica):
+    for statement in SCHEMA_CHANGES:
+        query(connection, statement)
+        compare_replica()
+        assert describe_tables(connection, database) == describe_tables(replica, database)
+    query(connection, f"DROP DATABASE {database}")
+    wait_for_replica(replica, connection)
+    assert query(replica, "SHOW DATABASES LIKE %s", database) == []
+
+
+def test_exchanged_unique_keys(connection, compare_replica):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, u INT UNIQUE)")
+    query(connection, "INSERT INTO t VALUES (1, 1), (2, 2)")
+    query(connection, "BEGIN")
+    for row_id, value in ((1, 3), (2, 1), (1, 2)):
+        query(connection, "UPDATE t SET u = %s WHERE id = %s", (value, row_id))
+    query(connection, "COMMIT")
+    compare_replica()
+
+
+def test_writes_during_schema_changes(cluster, connection, database, compare_replica):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL)")
+    query(connection, f"INSERT INTO t VALUES {','.join(f'({i}, 0)' for i in range(500))}")
+
+    def change_schema():
+        with cluster.connect(2, database=database) as operator:
+            for change in (
+                "ADD a INT DEFAULT 1 FIRST",
+                "MODIFY n DECIMAL(9,1)",
+                "ADD KEY (n), DROP a",
+            ):
+                query(operator, f"ALTER TABLE t {change}")
+
+    with ThreadPoolExecutor() as executor:
+        changes = executor.submit(change_schema)
+        write_count = 0
+        while not changes.done():
+            write_count += 1
+            query(connection, "UPDATE t SET n = n + 1 WHERE id = %s", write_count % 500)
+            query(connection, "INSERT INTO t (id, n) VALUES (%s, 1)", -write_count)
+        changes.result()
+    compare_replica()
+
+
+def test_large_rows_and_transactions(connection, compare_replica):
+    query(
+        connection, "CREATE TABLE t (k INT, id INT, b LONGBLOB, PRIMARY KEY (k, id), SHARD KEY (k))"
+    )
+    for row_id in range(12):
+        query(connection, "INSERT INTO t VALUES (1, %s, REPEAT('a', 1500000))", row_id)
+    query(connection, "INSERT INTO t VALUES (2, 0, REPEAT('b', 9000000))")
+    query(connection, "UPDATE t SET b = CONCAT(b, 'c') WHERE k = 2")  # An event of two packets.
+    query(connection, "UPDATE t SET b = IF(id = 5, CONCAT(b, 'd'), 'small') WHERE k = 1")
+    compare_replica()
+
+
+def test_load_and_restore(cluster, connection, database, compare_replica, tmp_path):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(20), n INT, KEY (n))")
+    query(connection, "CREATE REFERENCE TABLE r (id INT PRIMARY KEY)")
+    query(connection, "INSERT INTO r VALUES (1), (2)")
+    path = tmp_path / "rows.tsv"
+    path.write_text("".join(f"{index}\t{index:020}\t{index % 7}\n" for index in range(210_000)))
+    with cluster.connect(database=database, local_infile=True) as loader:
+        query(loader, f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE t")
+    assert any("LOAD DATA" in job for job in query(connection, "SHOW SCHEMA JOBS"))
+    query(connection, "DELETE FROM t WHERE id < 10")
+    compare_replica()
+    query(connection, "TRUNCATE TABLE t")
+    query(connection, "INSERT INTO t VALUES (1, 'a', 1), (2, 'b', 2)")
+    query(connection, f"BACKUP DATABASE {database} TO '{database}'")
+    query(connection, f"DROP DATABASE {database}")
+    query(connection, f"RESTORE DATABASE {database} FROM '{database}'")
+    compare_replica()

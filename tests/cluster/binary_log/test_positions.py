@@ -1,0 +1,145 @@
+"""Positions, streams, privileges and retention, as mysqlbinlog and connectors see them."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pymysql
+import pytest
+
+from tests.cluster.binary_log.replica import get_position, list_gtid_numbers, read_log
+from tests.cluster.harness import query, wait_until
+
+DECODED_ROWS = ("--verbose", "--base64-output=DECODE-ROWS")
+# Of Debezium, Maxwell and mysql-binlog-connector-java, with the last value of the first row.
+CONNECTOR_STATEMENTS = {
+    "SHOW GLOBAL VARIABLES LIKE 'binlog_format'": "ROW",
+    "SHOW GLOBAL VARIABLES LIKE 'binlog_row_image'": "FULL",
+    "SHOW GLOBAL VARIABLES LIKE 'binlog_row_metadata'": "FULL",
+    "SHOW GLOBAL VARIABLES LIKE 'GTID_MODE'": "ON",
+    "show global variables like 'binlog_checksum'": "CRC32",
+    "show global variables like 'gtid_purged'": "",
+    "SHOW VARIABLES LIKE 'log_bin'": "ON",
+    "SHOW VARIABLES LIKE 'log_slave_updates'": "ON",
+    "SHOW VARIABLES LIKE 'enforce_gtid_consistency'": "ON",
+    "SHOW VARIABLES LIKE 'read_only'": "OFF",
+    "SELECT @@global.gtid_purged": "",
+    "SELECT @@server_id > 0": 1,
+    "SELECT GTID_SUBTRACT(CONCAT(@@server_uuid, ':1-9:10'), CONCAT(@@server_uuid, ':3-9'))"
+    " = CONCAT(@@server_uuid, ':1-2:10')": 1,
+}
+
+
+def read_since(cluster, position, *options, aggregator_index=1, user="root"):
+    file_name, offset, _ = position
+    port = cluster.mysql_ports[aggregator_index]
+    return read_log(port, file_name, f"--start-position={offset}", *options, user=user)
+
+
+def test_connector_statements(connection):
+    for statement, expected_value in CONNECTOR_STATEMENTS.items():
+        assert query(connection, statement)[0][-1] == expected_value, statement
+    file_name, offset, gtids = get_position(connection)
+    assert query(connection, "SHOW MASTER STATUS")[0][-1] == gtids
+    assert query(connection, "SELECT @@global.gtid_executed") == [(gtids,)]
+    assert {row[0]: row[1] for row in query(connection, "SHOW BINARY LOGS")}[file_name] >= offset
+
+
+@pytest.mark.parametrize("takes_lock", [False, True])
+def test_log_continues_a_snapshot_with_counters_in_order(cluster, connection, database, takes_lock):
+    query(connection, "CREATE TABLE counter (id INT PRIMARY KEY, n INT NOT NULL)")
+    query(connection, "CREATE TABLE item (id INT PRIMARY KEY)")
+    query(connection, "INSERT INTO counter VALUES (1, 0)")
+
+    def add_items(client_index):
+        with cluster.connect(client_index % 3, database=database) as client:
+            for index in range(60):
+                query(client, "BEGIN")
+                query(client, "INSERT INTO item VALUES (%s)", 100 * client_index + index)
+                query(client, "UPDATE counter SET n = n + 1 WHERE id = 1")
+                query(client, "COMMIT")
+
+    with ThreadPoolExecutor(6) as executor:
+        results = executor.map(add_items, range(6))
+        wait_until(lambda: query(connection, "SELECT n FROM counter")[0][0], "the first commit")
+        if takes_lock:
+            query(connection, "FLUSH TABLES WITH READ LOCK")
+        query(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+        position = get_position(connection)
+        query(connection, "UNLOCK TABLES")
+        [(snapshot_count,)] = query(connection, "SELECT n FROM counter")
+        list(results)
+    values = re.findall(r"@2=(\d+)", read_since(cluster, position, *DECODED_ROWS))
+    assert [int(value) for value in values[0::2]] == list(range(snapshot_count, 360))
+    assert [int(value) for value in values[1::2]] == list(range(snapshot_count + 1, 361))
+
+
+def test_aggregators_serve_the_same_files(cluster, connection, tmp_path):
+    first_file, _, _ = get_position(connection)
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, b LONGBLOB)")
+    for row_id in range(20):
+        query(connection, "INSERT INTO t VALUES (%s, REPEAT('a', 1000000))", row_id)
+    assert get_position(connection)[0] > first_file
+    contents = set()
+    for port in cluster.mysql_ports:
+        read_log(port, first_file, "--raw", f"--result-file={tmp_path}/")
+        contents.add((tmp_path / first_file).read_bytes())
+    sizes = {row[0]: row[1] for row in query(connection, "SHOW BINARY LOGS")}
+    assert [len(content) for content in contents] == [sizes[first_file]]
+
+
+def test_parallel_streams_divide_the_rows_and_repeat_the_statements(cluster, connection):
+    positions = {}
+    for user in (f"reader_stream_{index}" for index in range(1, 5)):
+        query(connection, f"CREATE USER {user}")
+        query(connection, f"GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO {user}")
+        with cluster.connect(user=user) as reader:
+            positions[user] = get_position(reader)
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
+    query(connection, f"INSERT INTO t VALUES {','.join(f'({i})' for i in range(100))}")
+    row_ids = []
+    for user, position in positions.items():
+        text = read_since(cluster, position, *DECODED_ROWS, user=user)
+        assert text.count("CREATE TABLE `t`") == 1
+        assert len(list_gtid_numbers(text)) == 2
+        row_ids += map(int, re.findall(r"@1=(\d+)", text))
+    assert sorted(row_ids) == list(range(100))
+
+
+def test_reading_needs_privileges(cluster, connection):
+    query(connection, "CREATE USER analyst")
+    query(connection, "GRANT SELECT ON *.* TO analyst")
+    with pytest.raises(RuntimeError, match="REPLICATION SLAVE"):
+        read_since(cluster, get_position(connection), user="analyst")
+    with (
+        cluster.connect(user="analyst") as analyst,
+        pytest.raises(pymysql.MySQLError, match="REPLICATION CLIENT"),
+    ):
+        get_position(analyst)
+
+
+def test_invalid_positions_are_refused(cluster, connection):
+    file_name, offset, _ = get_position(connection)
+    for position in ((file_name, 5), (file_name, offset + 1000), (file_name[:-3] + "999", 4)):
+        with pytest.raises(RuntimeError, match="No event starts at position"):
+            read_since(cluster, (*position, ""))
+
+
+def test_files_expire_and_a_new_log_refuses_old_positions(start_cluster):
+    cluster = start_cluster(aggregators=2, leaves=2)
+    with cluster.connect() as connection:
+        assert query(connection, "SHOW BINARY LOG STATUS") == []
+        query(connection, "SET GLOBAL log_bin = ON, GLOBAL binlog_expire_logs_seconds = 1")
+        first_position = get_position(connection)
+        query(connection, "CREATE DATABASE d")
+        query(connection, "CREATE TABLE d.t (b LONGBLOB)")
+        for _ in range(6):
+            query(connection, "INSERT INTO d.t VALUES (REPEAT('a', 3000000))")
+        wait_until(lambda: query(connection, "SELECT @@gtid_purged")[0][0], "the first purge")
+        last_position = get_position(connection)
+        with pytest.raises(RuntimeError, match="Could not find first log file name"):
+            read_since(cluster, first_position)
+        query(connection, "SET GLOBAL log_bin = OFF")
+        assert query(connection, "SELECT @@log_bin, @@gtid_mode") == [(0, "OFF")]
+        query(connection, "SET GLOBAL log_bin = ON")
+        with pytest.raises(RuntimeError, match="Could not find first log file name"):
+            read_since(cluster, last_position)
