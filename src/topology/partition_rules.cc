@@ -7,13 +7,26 @@
 namespace twinleaf::topology {
 namespace {
 
+void ExpirePromotions(Epoch epoch, Copy* copy) {
+  copy->set_expired_promotion_epoch(std::max<Epoch>(copy->expired_promotion_epoch(), epoch));
+}
+
+// Returns the last epoch that may have begun with a promotion whose position `copy` lacks.
+Epoch GetUnrecordedPromotionEpoch(const Copy& copy) {
+  const Epoch epoch = copy.failover_epoch();
+  const bool is_recorded =
+      copy.missed_promotion().new_epoch() == epoch ||
+      std::ranges::count(copy.earlier_missed_promotions(), epoch, &RestartPoint::new_epoch) != 0;
+  return std::max<Epoch>(copy.expired_promotion_epoch(), is_recorded ? 0 : epoch);
+}
+
 // For a copy that has caught up.
 void RetireMissedPromotion(Copy* copy) {
   constexpr int kMaxEarlierPromotionCount = 8;
   auto& points = *copy->mutable_earlier_missed_promotions();
   if (copy->missed_promotion().new_epoch() > (points.empty() ? 0 : points.rbegin()->new_epoch())) {
     if (points.size() >= kMaxEarlierPromotionCount) {
-      copy->set_expired_promotion_epoch(points[0].new_epoch());
+      ExpirePromotions(points[0].new_epoch(), copy);
       points.DeleteSubrange(0, 1);
     }
     *points.Add() = copy->missed_promotion();
@@ -82,6 +95,13 @@ void SetPrimary(NodeId node_id, Partition* partition) {
   partition->clear_move_target_node_id();
 }
 
+void ReplaceFailedPrimary(NodeId successor_id, Partition* partition) {
+  Copy* failed = FindMutableCopy(partition->primary_node_id(), partition);
+  SetPrimary(successor_id, partition);
+  ExpirePromotions(GetUnrecordedPromotionEpoch(*failed), failed);
+  failed->set_failover_epoch(partition->epoch());
+}
+
 // Returns the copy that should follow the primary, or null. An unverified copy is a last resort:
 // it serves only after it has verified its log.
 const Copy* FindSuccessor(const Partition& partition, LeafLookup get_leaf) {
@@ -148,7 +168,7 @@ bool DropCopy(LeafLookup get_leaf, Copy* copy, Partition* partition) {
   const Copy* successor = FindSuccessor(*partition, get_leaf);
   if (successor == nullptr) return false;
   MarkOutOfSync(copy, partition);
-  SetPrimary(successor->node_id(), partition);
+  ReplaceFailedPrimary(successor->node_id(), partition);
   return true;
 }
 
@@ -184,9 +204,10 @@ bool SetLossPoint(const PartitionChange& change, Partition* partition) {
   *partition->mutable_loss_point() = change.restart_point();
   partition->set_is_loss_point_witnessed(change.is_loss_point_witnessed());
   const Copy& forced_copy = *FindCopy(*partition, partition->primary_node_id());
-  partition->set_has_unverified_tail(change.restart_point().last_lsn() != 0 &&
-                                     change.restart_point().last_epoch() <
-                                         forced_copy.expired_promotion_epoch());
+  if (change.restart_point().last_lsn() != 0 &&
+      change.restart_point().last_epoch() < GetUnrecordedPromotionEpoch(forced_copy)) {
+    partition->set_has_unverified_tail(true);
+  }
   return true;
 }
 
@@ -392,7 +413,7 @@ bool HandleLeafFailures(LeafLookup get_leaf, Partition* partition) {
   if (partition->copies().empty() || !get_leaf(partition->primary_node_id()).is_down) return false;
   const Copy* successor = FindSuccessor(*partition, get_leaf);
   if (successor == nullptr) return false;
-  SetPrimary(successor->node_id(), partition);
+  ReplaceFailedPrimary(successor->node_id(), partition);
   return true;
 }
 
@@ -421,7 +442,8 @@ bool AddCopy(rpc::Endpoint endpoint, Partition* partition) {
   if (partition->copies().empty() || FindCopy(*partition, endpoint.node_id) != nullptr) {
     return false;
   }
-  AppendCopy(endpoint, partition);
+  // The leaf may have had a copy before.
+  ExpirePromotions(partition->primary_epoch(), AppendCopy(endpoint, partition));
   AdvanceEpoch(partition);
   return true;
 }
@@ -462,6 +484,7 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
   }
   survivor->set_in_sync(true);
   if (partition->refusal() == Partition::DIVERGED_COPY) {
+    ExpirePromotions(survivor->failover_epoch(), survivor);
     survivor->clear_missed_promotion();
     survivor->clear_earlier_missed_promotions();
     partition->set_has_lost_diverged_copy(true);
@@ -495,6 +518,7 @@ bool EndRepair(Partition* partition) {
   if (partition->unrepaired_epoch() == 0) return false;
   partition->clear_unrepaired_epoch();
   partition->clear_has_lost_diverged_copy();
+  partition->clear_has_unverified_tail();
   return true;
 }
 

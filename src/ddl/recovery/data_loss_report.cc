@@ -105,7 +105,7 @@ std::string DescribeFinding(const DataLossReport& report, const LossSummary& los
                        finding.row_count(), table_name, row_table);
     case Finding::UNVERIFIED_WRITES:
       return fmt::format(
-          "The disk image of partitions {} is older than the failovers that the cluster map lists, "
+          "The disk image of partitions {} predates a failover whose log position is unknown, "
           "so its last writes {} may include some that got error 1213",
           FormatRanges({finding.partition_ids().begin(), finding.partition_ids().end()}),
           FormatInterval(loss));

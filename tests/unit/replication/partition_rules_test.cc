@@ -26,6 +26,7 @@ class PartitionRulesTest : public testing::Test {
     change->set_epoch(epoch != 0 ? epoch : partition.epoch());
     change->set_node_id(node_id);
     change->set_boot_id(leaves[node_id].boot_id);
+    if (restart_point.new_epoch() != 0) *change->mutable_restart_point() = restart_point;
     return ApplyPartitionChanges(request, get_leaf, &partitions);
   }
 
@@ -36,6 +37,29 @@ class PartitionRulesTest : public testing::Test {
 
   bool IsInSync(NodeId node_id) const { return FindCopy(partition, node_id)->in_sync(); }
 
+  void SetRestartPoint(Epoch last_epoch) {
+    restart_point.set_new_epoch(partition.primary_epoch());
+    restart_point.set_last_epoch(last_epoch);
+    restart_point.set_last_lsn(5);
+  }
+
+  // Forces leaf 1 with a log that ends in `last_epoch`, and returns `has_unverified_tail`.
+  bool ForceLog(Epoch last_epoch) {
+    SetDown(1, false);
+    EXPECT_TRUE(AcceptDataLoss(1, get_leaf, &partition));
+    SetRestartPoint(last_epoch);
+    EXPECT_TRUE(Request(1, 10, PartitionChange::REPORT_LOSS_POINT));
+    return partition.has_unverified_tail();
+  }
+
+  void FailOverWithLogPosition() {
+    ASSERT_TRUE(SetDown(1, true));
+    SetRestartPoint(1);
+    ASSERT_TRUE(Request(2, 20, PartitionChange::DROP_COPY, 1));
+    ASSERT_TRUE(Request(2, 20, PartitionChange::CONFIRM_PRIMARY));
+  }
+
+  RestartPoint restart_point;  // Of the next requests.
   std::map<NodeId, LeafState> leaves{{1, {false, 10}}, {2, {false, 20}}, {3, {false, 30}}};
   std::function<LeafState(NodeId)> get_leaf = [this](NodeId node_id) { return leaves[node_id]; };
   google::protobuf::RepeatedPtrField<Partition> partitions;
@@ -118,6 +142,32 @@ TEST_F(PartitionRulesTest, FailureOfTheTargetCancelsAMove) {
   EXPECT_TRUE(Request(1, 10, PartitionChange::DROP_COPY, 2));
   EXPECT_EQ(partition.move_target_node_id(), 0);
   EXPECT_FALSE(RequestMove(2, get_leaf, &partition));
+}
+
+TEST_F(PartitionRulesTest, ForcedLogIsVerifiedByTheRecordedPositionOfAFailover) {
+  FailOverWithLogPosition();
+  EXPECT_FALSE(ForceLog(1));
+}
+
+TEST_F(PartitionRulesTest, ForcedLogFromBeforeAnUnrecordedFailoverIsUnverifiedUntilTheRepairEnds) {
+  ASSERT_TRUE(SetDown(1, true));
+  EXPECT_TRUE(ForceLog(1));
+  EXPECT_TRUE(ForceLog(partition.epoch()));
+  EXPECT_TRUE(EndRepair(&partition));
+  EXPECT_FALSE(ForceLog(partition.epoch()));
+}
+
+TEST_F(PartitionRulesTest, ForcedLogOfARemovedCopyIsUnverified) {
+  FailOverWithLogPosition();
+  ASSERT_TRUE(RemoveCopy(1, get_leaf, &partition));
+  ASSERT_TRUE(AddCopy({1, 0}, &partition));
+  EXPECT_TRUE(ForceLog(1));
+}
+
+TEST_F(PartitionRulesTest, ForcedLogFromBeforeAFailoverOfADivergedCopyIsUnverified) {
+  FailOverWithLogPosition();
+  partition.set_refusal(Partition::DIVERGED_COPY);
+  EXPECT_TRUE(ForceLog(1));
 }
 
 }  // namespace

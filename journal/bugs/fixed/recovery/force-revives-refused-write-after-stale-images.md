@@ -24,5 +24,9 @@ become 1180 without a master. In the second case, any bounded list of positions 
 2. The map keeps the epoch of the last position that it has forgotten. A forced log that ends before that epoch gets the
    finding `unverified_writes`, and the transactions that commit from its prepare records are listed as in doubt.
 
+A model-run review of that fix found four more ways to lose a position or the finding: a former primary that returns before it
+is dropped, a copy that is removed and added again, `FORCE` between diverged copies, and a second `FORCE` during the repair.
+Each now gives the finding too. `partition_rules_test.cc` tests those rules; they were not reproduced on a cluster.
+
 **Tests.** `WithdrawnCommitIsAbortedOrReportedWithAStaleCoordinatorImage` and `RefusedCommitIsReportedAfterManyFailovers` in
 `tests/simulation/aggregator/forced_transaction_test.cc` were expected failures before the fix.
