@@ -43,7 +43,8 @@ recognized by its `program_name` together with `READ LOCAL`. `READ LOCAL` alone 
 ## What cannot be had
 An aggregator that is partitioned together with a whole pair keeps serving that pair, as it must without a master. To the holder
 that looks like a dead aggregator and a dead pair, neither of which may prevent a lock. The holder cannot read that pair meanwhile,
-and loses its lock when the pair returns after such a write.
+and loses its lock when the pair returns after such a write. [A quorum for the expiry](lock-expiry-quorum.md) later narrowed this to
+nodes that do not know the lock.
 
 ## Mistakes
 - The first draft extended a holder's right to write from the arrival of a renewal. A delayed renewal would then admit the delayed

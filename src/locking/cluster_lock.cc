@@ -1,6 +1,10 @@
 #include "locking/cluster_lock.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
+#include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -20,8 +24,8 @@ constexpr Duration kFirstAttemptDuration = 1s;
 // An evaluation visits every partition, so the replies to one renewal share it.
 constexpr Duration kRenewalEvaluationDelay = 20ms;
 constexpr Duration kShortfallTimeout = 3s;
-// TCP's backoff would keep a link silent long after a network partition has ended.
-constexpr Duration kLinkTimeout = 3s;
+// Within this time, a master declares a failed leaf down.
+constexpr Duration kFailureDetectionTimeout = 5s;
 
 }  // namespace
 
@@ -65,6 +69,15 @@ Status ClusterLock::CheckValidity() {
   return failure_;
 }
 
+Status ClusterLock::CheckVerified() const {
+  const std::set<std::string> names = unverified_leaves_.ListNodeNames();
+  if (names.empty()) return OkStatus();
+  return MakeError(errors::kInternal,
+                   "The nodes '{}' were unreachable during the lock. If they ran in a network "
+                   "partition without knowing the lock, they may have written the locked tables",
+                   absl::StrJoin(names, "', '"));
+}
+
 void ClusterLock::HandleReply(const rpc::Message& message, const LockReply& reply) {
   const MonotonicTime now = service_->GetTime();
   const auto found = participants_.find(message.sender);
@@ -83,6 +96,9 @@ void ClusterLock::HandleReply(const rpc::Message& message, const LockReply& repl
     }
     participant.needs_write_report =
         !reply.has_write_report() || reply.state() != LockReply::ENFORCING;
+    if (!participant.needs_write_report) {
+      unverified_leaves_.AddReport(message.sender, GetReportStartTime(reply));
+    }
   }
   if (reply.state() == LockReply::ENFORCING && !participant.needs_write_report) {
     coverage_.AddConfirmation(message.sender, message.sender_boot_id, reply, now);
@@ -104,6 +120,8 @@ void ClusterLock::SendRound() {
   LockRequest& request = *request_.mutable_request();
   request.set_send_time(EncodeTime(now));
   request.set_is_granted(grant_time_.has_value());
+  request.mutable_arbiter_ids()->Assign(coverage_.arbiter_ids().begin(),
+                                        coverage_.arbiter_ids().end());
   request.clear_enforcing_thread_ids();
   if (includes_leaves_) {
     const std::vector<ThreadId> ids = coverage_.PublishEnforcingThreads(service_->GetMap(), now);
@@ -171,8 +189,15 @@ void ClusterLock::Evaluate() {
   if (!CheckValidity().ok()) return;
   const MonotonicTime now = service_->GetTime();
   if (!grant_time_) return AdvanceAcquisition(now);
-  expiry_time_ = std::max(expiry_time_, coverage_.ComputeExpiryTime(service_->GetMap()));
+  const topology::ClusterMap& map = service_->GetMap();
+  expiry_time_ = std::max(expiry_time_, coverage_.ComputeExpiryTime(map));
+  unverified_leaves_.Update(map, coverage_, now);
   if (is_confirmed_ || AwaitsParticipant(now)) return;
+  if (service_->control_->HasMaster() && unverified_leaves_.HasUnfencedLeaf(map, coverage_)) {
+    if (now - confirmation_start_time_ < kFailureDetectionTimeout) return;
+    return Fail(MakeLostLockError(
+        "they have reached neither a running leaf nor an aggregator that may use it"));
+  }
   is_confirmed_ = true;
   listener_();
 }
@@ -197,6 +222,7 @@ void ClusterLock::AdvanceAcquisition(MonotonicTime now) {
     return StartNextAttempt();
   }
   if (!std::exchange(includes_leaves_, true)) return SendRound();
+  if (!AnnounceArbiters(now)) return;
 
   expiry_time_ = coverage_.ComputeExpiryTime(service_->GetMap());
   if (expiry_time_ >= now + kThreadListLifetime) {
@@ -212,13 +238,30 @@ void ClusterLock::AdvanceAcquisition(MonotonicTime now) {
                  "partitions; try again"));
 }
 
+bool ClusterLock::AnnounceArbiters(MonotonicTime now) {
+  std::set<NodeId> responsive_ids;
+  for (const auto& [endpoint, participant] : participants_) {
+    if (endpoint.shard == kArbiterShard && participant.IsResponsive(now)) {
+      responsive_ids.insert(endpoint.node_id);
+    }
+  }
+  std::vector<NodeId> arbiter_ids =
+      ChooseArbiters(service_->GetMap(), service_->control_->GetNodeId(), responsive_ids);
+  const MonotonicTime next_send_time = DecodeTime(request_.request().send_time() + 1);
+  if (arbiter_ids != coverage_.arbiter_ids()) {
+    coverage_.SetArbiters(std::move(arbiter_ids), next_send_time);
+    SendRound();
+  } else if (!coverage_.HasPublishedUninformedThread(confirmation_start_time_)) {
+    return true;
+  }
+  confirmation_start_time_ = next_send_time;
+  return false;
+}
+
 bool ClusterLock::AwaitsParticipant(MonotonicTime now) const {
   return std::ranges::any_of(participants_, [&](const auto& item) {
     const Participant& participant = item.second;
-    if (participant.is_unreachable ||
-        now - participant.unanswered_time.value_or(now) >= kReplyTimeout) {
-      return false;
-    }
+    if (!participant.IsResponsive(now)) return false;
     const std::optional<LockReply>& reply = participant.reply;
     return !reply || DecodeTime(reply->send_time()) < confirmation_start_time_ ||
            reply->map_version() > service_->GetMap().version() ||

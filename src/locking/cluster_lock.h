@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "locking/lock_coverage.h"
 #include "locking/lock_service.h"
+#include "locking/unverified_leaves.h"
 
 namespace twinleaf::locking {
 
@@ -35,6 +36,8 @@ class ClusterLock {
   // Fails for good with errors::kConnectionAborted once a granted lock may have admitted another
   // session, and with errors::kRetryable if too few nodes answer for a grant.
   Status CheckValidity();
+  // Returns a warning that names the nodes of UnverifiedLeaves, if there are any.
+  Status CheckVerified() const;
 
   // For the service.
   void HandleReply(const rpc::Message& message, const LockReply& reply);
@@ -42,6 +45,10 @@ class ClusterLock {
 
  private:
   struct Participant {
+    bool IsResponsive(MonotonicTime now) const {
+      return !is_unreachable && now - unanswered_time.value_or(now) < kReplyTimeout;
+    }
+
     bool is_leaf = false;
     // It is down in the map or its link has failed, and it has not answered since.
     bool is_unreachable = false;
@@ -62,6 +69,9 @@ class ClusterLock {
   void ScheduleEvaluation();
   void Evaluate();
   void AdvanceAcquisition(MonotonicTime now);
+  // Returns whether all responsive participants and all listed threads know the arbiters. Otherwise
+  // it makes the acquisition wait for another round.
+  bool AnnounceArbiters(MonotonicTime now);
   // Returns whether the acquisition or the confirmation has to wait for a participant.
   bool AwaitsParticipant(MonotonicTime now) const;
   void Fail(Status reason);
@@ -73,6 +83,7 @@ class ClusterLock {
   LockMessage request_;  // Of the last round.
   std::map<rpc::Endpoint, Participant> participants_;
   LockCoverage coverage_;
+  UnverifiedLeaves unverified_leaves_;
   bool includes_leaves_ = false;
   bool is_confirmed_ = false;
   Duration round_period_;

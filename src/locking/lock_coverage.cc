@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace twinleaf::locking {
 namespace {
@@ -11,7 +12,19 @@ Duration DecodeDuration(uint64_t nanoseconds) {
   return Duration(std::min<uint64_t>(nanoseconds, INT64_MAX / 4));
 }
 
+// Returns the latest time that at least half of `times` reach, if any.
+std::optional<MonotonicTime> FindMedianTime(std::vector<std::optional<MonotonicTime>> times) {
+  if (times.empty()) return std::nullopt;
+  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
+  std::ranges::nth_element(times, median, std::greater());
+  return *median;
+}
+
 }  // namespace
+
+MonotonicTime GetReportStartTime(const LockReply& reply) {
+  return DecodeTime(reply.send_time()) - DecodeDuration(reply.write_report().uptime_nanoseconds());
+}
 
 void LockCoverage::AddConfirmation(rpc::Endpoint participant, BootId boot_id,
                                    const LockReply& reply, MonotonicTime now) {
@@ -24,7 +37,34 @@ void LockCoverage::AddConfirmation(rpc::Endpoint participant, BootId boot_id,
     confirmation.first_reply_time = now;
   }
   confirmation.lease_start_time = std::max(confirmation.lease_start_time, send_time);
+  if (!reply.has_voted_for_expiry() && confirmation.arbiter_lease_start_time < send_time) {
+    confirmation.arbiter_lease_start_time = send_time;
+  }
   confirmation.reply_time = reply.reply_time();
+}
+
+void LockCoverage::SetArbiters(std::vector<NodeId> arbiter_ids, MonotonicTime send_time) {
+  arbiter_ids_ = std::move(arbiter_ids);
+  arbiter_send_time_ = send_time;
+}
+
+bool LockCoverage::RetainsLock(rpc::Endpoint participant, BootId boot_id) const {
+  const Confirmation* last = FindConfirmation(participant);
+  return last != nullptr && last->boot_id == boot_id &&
+         last->lease_start_time >= arbiter_send_time_;
+}
+
+bool LockCoverage::HasLease(rpc::Endpoint participant, MonotonicTime now) const {
+  const Confirmation* last = FindConfirmation(participant);
+  return last != nullptr && last->lease_start_time >= arbiter_send_time_ &&
+         now < last->lease_start_time + kHolderLeaseDuration;
+}
+
+bool LockCoverage::HasPublishedUninformedThread(MonotonicTime send_time) const {
+  return std::ranges::any_of(confirmations_, [&](const auto& item) {
+    return item.second.publication_time >= send_time &&
+           item.second.lease_start_time < arbiter_send_time_;
+  });
 }
 
 void LockCoverage::FillLastReply(rpc::Endpoint participant, LockRequest& request) const {
@@ -51,6 +91,7 @@ std::vector<ThreadId> LockCoverage::PublishEnforcingThreads(const topology::Clus
 
 MonotonicTime LockCoverage::ComputeExpiryTime(const topology::ClusterMap& map) const {
   const std::optional<MonotonicTime> fence_time = FindFenceTime(map);
+  const std::optional<MonotonicTime> quorum_time = FindQuorumTime();
   std::optional<MonotonicTime> oldest_time;
   for (const topology::Node& node : map.state().nodes()) {
     if (node.role() != topology::Node::AGGREGATOR) continue;
@@ -60,7 +101,7 @@ MonotonicTime LockCoverage::ComputeExpiryTime(const topology::ClusterMap& map) c
       if (thread != nullptr) start_time = thread->lease_start_time;
       // A leaf may have any of the requests since the one that it has confirmed.
       if (thread == nullptr || thread->publication_time < fence_time) {
-        start_time = std::max(start_time, fence_time);
+        start_time = std::max(start_time, std::min(fence_time, quorum_time));
       }
       if (!start_time) return MonotonicTime::min();
       oldest_time = std::min(*start_time, oldest_time.value_or(*start_time));
@@ -80,8 +121,7 @@ bool LockCoverage::HasGap(rpc::Endpoint leaf, BootId boot_id, const LockReply& r
 bool LockCoverage::HasUncoveredWrite(rpc::Endpoint leaf, const LockReply& reply,
                                      MonotonicTime grant_time, MonotonicTime now) const {
   const WriteReport& report = reply.write_report();
-  MonotonicTime gap_start_time = std::max(
-      grant_time, DecodeTime(reply.send_time()) - DecodeDuration(report.uptime_nanoseconds()));
+  MonotonicTime gap_start_time = std::max(grant_time, GetReportStartTime(reply));
   if (const Confirmation* last = FindConfirmation(leaf)) {
     gap_start_time = std::max(gap_start_time, last->lease_start_time);
   }
@@ -115,10 +155,16 @@ std::optional<MonotonicTime> LockCoverage::FindFenceTime(const topology::Cluster
       }
     }
   }
-  if (times.empty()) return std::nullopt;
-  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
-  std::ranges::nth_element(times, median, std::greater());
-  return *median;
+  return FindMedianTime(std::move(times));
+}
+
+std::optional<MonotonicTime> LockCoverage::FindQuorumTime() const {
+  std::vector<std::optional<MonotonicTime>> times;
+  for (const NodeId id : arbiter_ids_) {
+    const Confirmation* arbiter = FindConfirmation({id, kArbiterShard});
+    times.push_back(arbiter == nullptr ? std::nullopt : arbiter->arbiter_lease_start_time);
+  }
+  return FindMedianTime(std::move(times));
 }
 
 }  // namespace twinleaf::locking

@@ -61,7 +61,7 @@ ConflictReply LockRegistry::HandleQuery(const ConflictQuery& query, ThreadId sen
 }
 
 void LockRegistry::RemoveExpired(MonotonicTime now) {
-  std::erase_if(entries_, [now](const auto& item) { return item.second.expiry_time <= now; });
+  std::erase_if(entries_, [now](const auto& item) { return item.second.HasEnded(now); });
 }
 
 bool LockRegistry::IsQueued(const Entry& entry) const {

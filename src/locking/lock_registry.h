@@ -18,11 +18,15 @@ class LockRegistry {
   struct Entry {
     // Returns whether the holder relies on `thread_id` to enforce the lock on its sessions.
     bool IsEnforcedBy(ThreadId thread_id) const;
+    // A lock with arbiters outlasts its lease, until ExpiryArbiter has it removed.
+    bool HasEnded(MonotonicTime now) const {
+      return now >= expiry_time && request.arbiter_ids().empty();
+    }
 
     LockId id = 0;
     LockRequest request;  // The latest one.
     ResourceSet resources;
-    MonotonicTime expiry_time;
+    MonotonicTime expiry_time;  // Of the lease.
     // Set while this participant enforces the lock. No two such entries conflict.
     std::optional<MonotonicTime> enforcement_time;
   };

@@ -68,6 +68,7 @@ void LockService::HandleMessage(const rpc::Message& message) {
   switch (body.body_case()) {
     case LockMessage::kRequest:
       if (std::optional<LockReply> reply = gate_.HandleRequest(body.id(), body.request())) {
+        arbiter_.HandleRenewal(body.id(), message.sender, *reply);
         reply->set_map_version(GetMap().version());
         *body.mutable_reply() = *std::move(reply);
         transport_->SendProtobuf(message.sender, rpc::Service::kTableLock, body);
@@ -95,6 +96,9 @@ void LockService::HandleMessage(const rpc::Message& message) {
         found->second.event.Notify();
       }
       return;
+    case LockMessage::kExpiryQuery:
+    case LockMessage::kExpiryVote:
+      return arbiter_.HandleMessage(message.sender, body);
     case LockMessage::BODY_NOT_SET:
       return;
   }

@@ -7,6 +7,7 @@
 
 #include "io/environment.h"
 #include "io/fiber.h"
+#include "locking/expiry_arbiter.h"
 #include "locking/statement_gate.h"
 #include "rpc/transport.h"
 #include "topology/control_client.h"
@@ -49,6 +50,8 @@ class LockService {
   rpc::Transport* transport_;
   topology::ControlClient* control_;
   StatementGate gate_{environment_.clock};
+  ExpiryArbiter arbiter_{environment_, transport_, control_, &gate_.registry(),
+                         [this](LockId id) { gate_.HandleRelease(id); }};
   std::map<LockId, ClusterLock*> held_locks_;
   std::map<uint64_t, PendingQuery> pending_queries_;
   uint64_t next_query_id_ = transport_->GetBootId();

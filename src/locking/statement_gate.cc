@@ -8,18 +8,18 @@ namespace twinleaf::locking {
 StatementGate::Waiter::Waiter(StatementGate* gate, Task wake)
     : gate_(gate), wake_task_(gate->wake_tasks_.insert(gate->wake_tasks_.end(), std::move(wake))) {}
 
-std::optional<MonotonicTime> StatementGate::Waiter::FindBlockingLock(
-    const ResourceSet& used, const ResourceSet& requested, std::span<const LockId> own_lock_ids) {
-  gate_->registry_.RemoveExpired(gate_->clock_->GetMonotonicTime());
+bool StatementGate::Waiter::IsBlocked(const ResourceSet& used, const ResourceSet& requested,
+                                      std::span<const LockId> own_lock_ids) {
+  gate_->RemoveExpiredLocks();
   for (const auto& [id, lock] : gate_->registry_.entries()) {
     if (std::ranges::count(own_lock_ids, id) != 0 || !lock.resources.ConflictsWith(requested) ||
         CanOvertake(lock, used)) {
       continue;
     }
     has_met_granted_lock_ |= lock.request.is_granted();
-    return lock.expiry_time;
+    return true;
   }
-  return std::nullopt;
+  return false;
 }
 
 bool StatementGate::Waiter::CanOvertake(const LockRegistry::Entry& lock,
@@ -35,7 +35,7 @@ bool StatementGate::Waiter::CanOvertake(const LockRegistry::Entry& lock,
 }
 
 bool StatementGate::HasConflictingLock(const ResourceSet& resources) {
-  registry_.RemoveExpired(clock_->GetMonotonicTime());
+  RemoveExpiredLocks();
   return std::ranges::any_of(registry_.entries(), [&](const auto& item) {
     return item.second.resources.ConflictsWith(resources);
   });
@@ -43,7 +43,7 @@ bool StatementGate::HasConflictingLock(const ResourceSet& resources) {
 
 std::optional<LockReply> StatementGate::HandleRequest(LockId id, const LockRequest& request) {
   const MonotonicTime now = clock_->GetMonotonicTime();
-  registry_.RemoveExpired(now);
+  RemoveExpiredLocks();
   const LockRegistry::Entry* known = registry_.FindEntry(id);
   const bool is_withdrawal = known != nullptr && request.attempt() > known->request.attempt();
   const bool is_grant = request.is_granted() && (known == nullptr || !known->request.is_granted());
@@ -58,13 +58,19 @@ std::optional<LockReply> StatementGate::HandleRequest(LockId id, const LockReque
 }
 
 ConflictReply StatementGate::HandleQuery(const ConflictQuery& query, ThreadId sender_id) {
-  registry_.RemoveExpired(clock_->GetMonotonicTime());
+  RemoveExpiredLocks();
   return registry_.HandleQuery(query, sender_id);
 }
 
 void StatementGate::HandleRelease(LockId id) {
   registry_.Remove(id);
   WakeWaiters();
+}
+
+void StatementGate::RemoveExpiredLocks() {
+  const size_t lock_count = registry_.entries().size();
+  registry_.RemoveExpired(clock_->GetMonotonicTime());
+  if (registry_.entries().size() != lock_count) WakeWaiters();
 }
 
 void StatementGate::WakeWaiters() {

@@ -19,18 +19,17 @@ class StatementGate {
   // The wait of one statement for the locks that conflict with it.
   class Waiter {
    public:
-    // `wake` runs whenever the result of FindBlockingLock() may have changed, except by an expiry.
+    // `wake` runs whenever the result of IsBlocked() may have changed.
     Waiter(StatementGate* gate, Task wake);
     Waiter(const Waiter&) = delete;
     Waiter& operator=(const Waiter&) = delete;
     ~Waiter() { gate_->wake_tasks_.erase(wake_task_); }
 
-    // Returns the expiry time of a lock that keeps a session from adding `requested` to the
-    // resources `used` by its transaction. After an empty result, the session must add them before
+    // Returns whether a lock keeps a session from adding `requested` to the
+    // resources `used` by its transaction. If not, the session must add them before
     // it waits again. `own_lock_ids` are the locks that the session holds.
-    std::optional<MonotonicTime> FindBlockingLock(const ResourceSet& used,
-                                                  const ResourceSet& requested,
-                                                  std::span<const LockId> own_lock_ids);
+    bool IsBlocked(const ResourceSet& used, const ResourceSet& requested,
+                   std::span<const LockId> own_lock_ids);
 
    private:
     bool CanOvertake(const LockRegistry::Entry& lock, const ResourceSet& used) const;
@@ -56,7 +55,10 @@ class StatementGate {
   ConflictReply HandleQuery(const ConflictQuery& query, ThreadId sender_id);
   void HandleRelease(LockId id);
 
+  const LockRegistry& registry() const { return registry_; }
+
  private:
+  void RemoveExpiredLocks();
   void WakeWaiters();
 
   const io::Clock* clock_;

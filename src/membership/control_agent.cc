@@ -11,6 +11,7 @@
 #include "membership/epoch_poller.h"
 #include "membership/health_monitor.h"
 #include "membership/map_distributor.h"
+#include "membership/map_refresher.h"
 #include "membership/master_host.h"
 #include "membership/master_link.h"
 #include "membership/messages.h"
@@ -149,6 +150,7 @@ class Agent final : public ControlAgent {
     link_.HandleTick(CreateHeartbeat());
     host_.HandleTick();
     epoch_poller_.HandleTick();
+    if (description_.role() == Node::AGGREGATOR) map_refresher_.HandleTick();
     stop_sequence_.HandleTick();
   }
 
@@ -291,6 +293,7 @@ class Agent final : public ControlAgent {
   MasterHost host_;
   StatusCollector collector_;
   VersionPoller version_poller_;
+  MapRefresher map_refresher_{&link_, &version_poller_, &collector_};
   EpochPoller epoch_poller_;
   StopSequence stop_sequence_;
   std::vector<std::unique_ptr<ShardClient>> clients_;

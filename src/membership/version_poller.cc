@@ -61,6 +61,7 @@ void VersionPoller::HandleMapChange() { AdvancePoll(); }
 
 void VersionPoller::StartPoll() {
   callbacks_ = std::exchange(next_callbacks_, {});
+  has_polled_ = true;
   newest_version_ = 0;
   reported_versions_.clear();
   votes_.clear();

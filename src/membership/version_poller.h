@@ -31,6 +31,7 @@ class VersionPoller {
                 MapDistributor* distributor);
 
   void FetchNewestMap(Callback callback);
+  bool has_polled() const { return has_polled_; }
 
   // `acceptor` is this node's.
   void HandleQuery(NodeId node_id, uint64_t query_id, const consensus::Acceptor& acceptor);
@@ -62,6 +63,7 @@ class VersionPoller {
   uint64_t newest_version_ = 0;
   NodeId newest_node_id_ = 0;
   int tick_count_ = 0;
+  bool has_polled_ = false;
   io::Timer tick_timer_;
 };
 

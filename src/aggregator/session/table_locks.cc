@@ -106,6 +106,9 @@ Status TableLocks::Confirm(Kind kind) {
   GetLock(kind)->lock.StartConfirmation();
   Status status = WaitForConfirmation(*GetLock(kind), ComputeDeadline());
   TL_RETURN_IF_ERROR(CheckValidity());
+  if (const Status warning = GetLock(kind)->lock.CheckVerified(); !warning.ok()) {
+    session_->evaluation().warnings.Add(warning);
+  }
   return status;
 }
 
@@ -183,9 +186,8 @@ Status TableLocks::WaitForOtherSessions(const ResourceSet& accesses, MonotonicTi
     if (held != nullptr) own_ids.push_back(held->lock.id());
   }
   locking::StatementGate::Waiter waiter(gate_, [this] { event_.Notify(); });
-  while (const auto expiry_time = waiter.FindBlockingLock(*used_resources_, accesses,
-                                                          {own_ids.data(), own_ids.size()})) {
-    TL_RETURN_IF_ERROR(Wait(*expiry_time, deadline));
+  while (waiter.IsBlocked(*used_resources_, accesses, {own_ids.data(), own_ids.size()})) {
+    TL_RETURN_IF_ERROR(Wait(deadline, deadline));
   }
   return OkStatus();
 }

@@ -46,7 +46,8 @@ class TableLocks {
   Status Acquire(Kind kind, const locking::ResourceSet& resources);
   // While it holds the kTables lock, the session can name only `resources`, in their modes.
   void set_permitted_resources(locking::ResourceSet resources);
-  // Asks the cluster whether the lock of `kind` has held so far. Does nothing without that lock.
+  // Asks the cluster whether the lock of `kind` has held so far, and warns of the nodes that
+  // cannot confirm that. Does nothing without that lock.
   Status Confirm(Kind kind);
   void Release(Kind kind);
 

@@ -47,7 +47,7 @@ bool TableLockFence::CheckLocks(Peer& peer, uint64_t request_id, PartitionId par
   // A program does not say which of its tables it only reads.
   const Mode mode = program.kind == access::Program::Kind::kWrite ? Mode::kWrite : Mode::kRead;
   for (const auto& [id, lock] : registry_.entries()) {
-    if (now < lock.expiry_time && HasConflict(lock.resources, program.tables, mode) &&
+    if (!lock.HasEnded(now) && HasConflict(lock.resources, program.tables, mode) &&
         !lock.IsEnforcedBy(peer.coordinator_id) && safeguards.fences_unreachable_aggregators) {
       shard_->SendStatus(
           peer, request_id,
@@ -62,7 +62,7 @@ bool TableLockFence::CheckLocks(Peer& peer, uint64_t request_id, PartitionId par
         peer.coordinator_id == MakeCoordinatorId(holder.boot_id, holder.endpoint.shard) &&
         HasConflict(holder.resources, program.tables, Mode::kRead) &&
         safeguards.fences_expired_lock_holders) {
-      AskForRelease(id, holder);
+      locking::SendReleaseQuery(*shard_->transport, holder.endpoint, id);
       shard_->RefuseRequest(peer, request_id, partition);
       return false;
     }
@@ -86,6 +86,8 @@ void TableLockFence::HandleMessage(const rpc::Message& message) {
     if (!reply) return;
     *body.mutable_reply() = *std::move(reply);
     shard_->transport->SendProtobuf(message.sender, rpc::Service::kTableLock, body);
+  } else {
+    arbiter_.HandleMessage(message.sender, body);
   }
 }
 
@@ -116,6 +118,7 @@ std::optional<locking::LockReply> TableLockFence::HandleRequest(
     expiry_timer_.Start(kExpiryCheckPeriod, [this] { RemoveExpiredLocks(); });
   }
   if (!reply) return reply;
+  arbiter_.HandleRenewal(id, message.sender, *reply);
   reply->set_map_version(shard_->control->GetMap()->version());
   if (request.needs_write_report()) {
     *reply->mutable_write_report() = MakeWriteReport(holder.resources);
@@ -207,17 +210,10 @@ void TableLockFence::RemoveExpiredLocks() {
     if (!holder.resources.HasWrites() || WasRemoved(map.state(), holder.endpoint.node_id)) {
       return true;
     }
-    AskForRelease(id, holder);
+    locking::SendReleaseQuery(*shard_->transport, holder.endpoint, id);
     return false;
   });
   if (!holders_.empty()) expiry_timer_.Start(kExpiryCheckPeriod, [this] { RemoveExpiredLocks(); });
-}
-
-void TableLockFence::AskForRelease(locking::LockId id, const Holder& holder) const {
-  LockMessage message;
-  message.set_id(id);
-  message.mutable_query_of_release();
-  shard_->transport->SendProtobuf(holder.endpoint, rpc::Service::kTableLock, message);
 }
 
 }  // namespace twinleaf::transaction

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "locking/expiry_arbiter.h"
 #include "locking/lock_registry.h"
 #include "transaction/participant/shard_state.h"
 
@@ -56,11 +57,12 @@ class TableLockFence {
                                                 const locking::ResourceSet& locked) const;
   locking::WriteReport MakeWriteReport(const locking::ResourceSet& locked) const;
   void RemoveExpiredLocks();
-  void AskForRelease(locking::LockId id, const Holder& holder) const;
 
   ShardState* shard_;
   const MonotonicTime start_time_ = GetTime();
   locking::LockRegistry registry_;
+  locking::ExpiryArbiter arbiter_{shard_->environment, shard_->transport, shard_->control,
+                                  &registry_, [this](locking::LockId id) { registry_.Remove(id); }};
   // The holder of a write lock stays after the expiry, until it confirms that it sends no more.
   std::map<locking::LockId, Holder> holders_;
   // Peer::last_write_time of the destroyed peers, by coordinator id.

@@ -1,8 +1,8 @@
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <array>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -21,6 +21,7 @@ using transaction::Safeguards;
 
 constexpr int kRowCount = 16;
 constexpr std::string_view kSum = "SELECT SUM(n) FROM t";
+constexpr std::string_view kUpdateFirstRow = "UPDATE t SET n = 1 WHERE id = 0";
 
 // `client_` is the holder, on aggregator 4. `writer_` is on aggregator 3, and aggregator 0 is the
 // master.
@@ -51,9 +52,21 @@ class LockTablesFaultTest : public ClusterFixture {
     return cluster_->GetPrimary(std::stoi(plan.substr(plan.find(kLabel) + kLabel.size())));
   }
 
-  void SeparateFromHolder(const SimulatedNode& node) {
-    cluster_->fabric().SetBlocked(GetHolderNode().name(), node.name(), true);
-    cluster_->fabric().SetBlocked(node.name(), GetHolderNode().name(), true);
+  void SeparateNodes(const SimulatedNode& first, const SimulatedNode& second) {
+    cluster_->fabric().SetBlocked(first.name(), second.name(), true);
+    cluster_->fabric().SetBlocked(second.name(), first.name(), true);
+  }
+
+  void SeparateFromHolder(const SimulatedNode& node) { SeparateNodes(GetHolderNode(), node); }
+
+  // Partitions `aggregator`, `leaf` and its partner from all other nodes.
+  void IsolateWithPair(const SimulatedNode& aggregator, SimulatedNode& leaf) {
+    const std::array<const SimulatedNode*, 3> minority = {&aggregator, &leaf,
+                                                          cluster_->FindPartner(leaf)};
+    for (const SimulatedNode& node : cluster_->nodes()) {
+      if (std::ranges::count(minority, &node) != 0) continue;
+      for (const SimulatedNode* member : minority) SeparateNodes(*member, node);
+    }
   }
 
   void ExpectLockHolds(int aggregator_index = 3) {
@@ -112,7 +125,7 @@ TEST_F(LockTablesFaultTest, EndsWithinTwoSecondsOfSilenceAndThenFailsEveryStatem
     GetHolderNode().SetPaused(is_paused);
     cluster_->fabric().SetIsolated(GetHolderNode().name(), !is_paused);
     const Duration start_time = cluster_->now();
-    EXPECT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+    EXPECT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
     EXPECT_LT(cluster_->now() - start_time, 2s);
     GetHolderNode().SetPaused(false);
     cluster_->fabric().Heal();
@@ -148,11 +161,11 @@ TEST_F(LockTablesFaultTest, APartitionedAggregatorGrantsNoLock) {
 TEST_F(LockTablesFaultTest, LeavesFenceAnAggregatorThatTheHolderCannotReach) {
   for (const bool is_safe : {true, false}) {
     Start({.fences_unreachable_aggregators = is_safe});
-    Execute("LOCK TABLES t READ");
     SeparateFromHolder(GetWriterNode());
+    Execute("LOCK TABLES t READ");
     cluster_->RunFor(5s);
     EXPECT_EQ(writer_->Query(kSum), "0");
-    writer_->Query("UPDATE t SET n = 1 WHERE id = 0");
+    writer_->Query(kUpdateFirstRow);
     EXPECT_THAT(writer_->Query("DROP TABLE t"), IsError(1205));
     EXPECT_EQ(Query(kSum), is_safe ? "0" : "1");
     cluster_->fabric().Heal();
@@ -165,7 +178,7 @@ TEST_F(LockTablesFaultTest, WaitsForTheOpenTransactionOfAnUnreachableAggregator)
   for (const bool is_safe : {true, false}) {
     Start({.drains_fenced_transactions = is_safe});
     writer_->Query("BEGIN");
-    ASSERT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+    ASSERT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
     SeparateFromHolder(GetWriterNode());
     client_->SendQuery("LOCK TABLES t READ");
     client_->SendQuery("SELECT SUM(n) INTO @first FROM t");
@@ -192,7 +205,7 @@ TEST_F(LockTablesFaultTest, WaitsForATransactionThatBeganWhileTheRequesterWasPau
   cluster_->RunFor(400ms);
   GetHolderNode().SetPaused(true);
   writer_->Query("BEGIN");
-  ASSERT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+  ASSERT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
   GetHolderNode().SetPaused(false);
   ASSERT_EQ(blocker->Query("ROLLBACK"), "OK");
   cluster_->RunFor(2s);
@@ -210,7 +223,7 @@ TEST_F(LockTablesFaultTest, LeavesRefuseTheDelayedWriteOfAFormerHolder) {
     cluster_->fabric().SetBlocked(GetHolderNode().name(), leaf.name(), true);
     // A renewal precedes the write on the link.
     cluster_->RunFor(250ms);
-    client_->SendQuery("UPDATE t SET n = 1 WHERE id = 0");
+    client_->SendQuery(kUpdateFirstRow);
     cluster_->RunFor(10ms);
     GetHolderNode().SetPaused(true);
     ASSERT_EQ(writer_->Query("UPDATE t SET n = 2 WHERE id = 0"), "OK 1");
@@ -224,12 +237,12 @@ TEST_F(LockTablesFaultTest, ReportsAWriteThatNeitherAnAggregatorNorALeafCouldRef
   for (const auto& [is_safe, writes] : {std::pair(true, true), {true, false}, {false, true}}) {
     Start({.reports_unfenced_writes = is_safe});
     const SimulatedNode& leaf = GetLeafOfFirstRow();
-    Execute("LOCK TABLES t READ");
     SeparateFromHolder(GetWriterNode());
     SeparateFromHolder(leaf);
+    Execute("LOCK TABLES t READ");
     cluster_->RunFor(3s);
     if (writes) {
-      ASSERT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+      ASSERT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
     }
     GetWriterNode().Kill();
     cluster_->RunFor(1s);
@@ -248,9 +261,9 @@ TEST_F(LockTablesFaultTest, SurvivesUnfencedWritesThatChangeNoLockedTable) {
     Execute("INSERT INTO other VALUES (0, 0)");
     ASSERT_EQ(writer_->Query("UPDATE t SET n = 5 WHERE id = 0"), "OK 1");
     const SimulatedNode& leaf = GetLeafOfFirstRow();
-    Execute("LOCK TABLES t READ");
     SeparateFromHolder(GetWriterNode());
     SeparateFromHolder(leaf);
+    Execute("LOCK TABLES t READ");
     cluster_->RunFor(3s);
     ASSERT_THAT(writer_->Query(sql), testing::StartsWith(expected));
     cluster_->fabric().Heal();
@@ -263,59 +276,178 @@ TEST_F(LockTablesFaultTest, SurvivesUnfencedWritesThatChangeNoLockedTable) {
 TEST_F(LockTablesFaultTest, TheGlobalReadLockReportsAnUnfencedWriteOfAnyTable) {
   Start();
   const SimulatedNode& leaf = GetLeafOfFirstRow();
-  Execute("FLUSH TABLES WITH READ LOCK");
   SeparateFromHolder(GetWriterNode());
   SeparateFromHolder(leaf);
+  Execute("FLUSH TABLES WITH READ LOCK");
   cluster_->RunFor(3s);
-  ASSERT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+  ASSERT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
   cluster_->fabric().Heal();
   cluster_->RunFor(2s);
   EXPECT_THAT(Query("UNLOCK TABLES"), IsError(1152));
 }
 
-// An expected failure: journal/bugs/open/partitioned-aggregator-ignores-locks.md.
-TEST_F(LockTablesFaultTest, UnlockReportsAWriteOnALeafThatIsStillUnreachable) {
+TEST_F(LockTablesFaultTest, NodesThatOnlyTheHolderCannotReachRetainTheLock) {
   Start();
   const SimulatedNode& leaf = GetLeafOfFirstRow();
   Execute("LOCK TABLES t READ");
   SeparateFromHolder(GetWriterNode());
   SeparateFromHolder(leaf);
   cluster_->RunFor(3s);
-  const bool has_written = writer_->Query("UPDATE t SET n = 1 WHERE id = 0") == "OK 1";
-  const bool has_unlocked = Query("UNLOCK TABLES") == "OK";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_written && has_unlocked) << "unreported write",
-                          "unreported write");
+  EXPECT_THAT(writer_->Query(kUpdateFirstRow), IsError(1205));
+  EXPECT_EQ(Query("UNLOCK TABLES"), "OK");
+  EXPECT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
 }
 
-// An expected failure: journal/bugs/open/partitioned-aggregator-ignores-locks.md.
-TEST_F(LockTablesFaultTest, APartitionedAggregatorRefusesADroppedAccount) {
+TEST_F(LockTablesFaultTest, AMinorityRetainsTheLockAndServesOtherTables) {
+  Start();
+  Execute("CREATE TABLE other (id INT PRIMARY KEY, n INT)");
+  Execute("INSERT INTO other VALUES (0, 0)");
+  SimulatedNode& leaf = GetLeafOfFirstRow();
+  Execute("LOCK TABLES t READ");
+  IsolateWithPair(GetWriterNode(), leaf);
+  cluster_->RunFor(10s);
+  EXPECT_THAT(writer_->Query(kUpdateFirstRow), IsError(1205));
+  EXPECT_EQ(writer_->Query("SELECT n FROM t WHERE id = 0"), "0");
+  EXPECT_EQ(writer_->Query("UPDATE other SET n = 1 WHERE id = 0"), "OK 1");
+  EXPECT_EQ(Query("UNLOCK TABLES"), "OK");
+  cluster_->fabric().Heal();
+  ExpectHealthy();
+  EXPECT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
+}
+
+TEST_F(LockTablesFaultTest, AnUnreachableLeafFencesAnAggregatorThatHasMissedTheGrant) {
+  Start();
+  SimulatedNode& leaf = GetLeafOfFirstRow();
+  SeparateFromHolder(GetWriterNode());
+  Execute("LOCK TABLES t READ");
+  IsolateWithPair(GetWriterNode(), leaf);
+  cluster_->RunFor(10s);
+  EXPECT_THAT(writer_->Query(kUpdateFirstRow), testing::HasSubstr("a table is locked"));
+  EXPECT_EQ(Query("UNLOCK TABLES"), "OK");
+}
+
+TEST_F(LockTablesFaultTest, AHolderWithHalfOfThePartitionsLosesItsLockToTheMajority) {
+  Start();
+  const SimulatedNode& written_leaf = GetLeafOfFirstRow();
+  int index = 0;
+  while (&cluster_->GetLeaf(index) == &written_leaf ||
+         cluster_->FindPartner(cluster_->GetLeaf(index)) == &written_leaf) {
+    ++index;
+  }
+  Execute("LOCK TABLES t READ");
+  IsolateWithPair(GetHolderNode(), cluster_->GetLeaf(index));
+  const Duration start_time = cluster_->now();
+  EXPECT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
+  EXPECT_LT(cluster_->now() - start_time, 2s);
+  EXPECT_THAT(Query("SELECT 1"), IsError(1152));
+}
+
+TEST_F(LockTablesFaultTest, RemovalOfTheHolderEndsALockWithoutAQuorumOfArbiters) {
+  Start();
+  // The arbiters are the nodes that the holder reaches: the master, the writer and one pair.
+  const SimulatedNode& written_leaf = GetLeafOfFirstRow();
+  std::vector<SimulatedNode*> lost_nodes = {&GetHolderNode()};
+  for (int index = 0; index < 4; ++index) {
+    SimulatedNode& leaf = cluster_->GetLeaf(index);
+    if (&leaf == &written_leaf || cluster_->FindPartner(leaf) == &written_leaf) {
+      SeparateFromHolder(leaf);
+    } else {
+      lost_nodes.push_back(&leaf);
+    }
+  }
+  for (const int index : {1, 2}) SeparateFromHolder(cluster_->GetAggregator(index));
+  Execute("LOCK TABLES t READ");
+  for (const SimulatedNode* node : lost_nodes) SeparateNodes(GetWriterNode(), *node);
+  GetHolderNode().Kill();
+  EXPECT_THAT(writer_->Query(kUpdateFirstRow), IsError(1205));
+  ASSERT_EQ(writer_->Query(fmt::format("REMOVE AGGREGATOR '{}'", GetHolderNode().name())), "OK");
+  EXPECT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
+}
+
+TEST_F(LockTablesFaultTest, UnlockFailsIfTheLockHasReachedNeitherARunningLeafNorAnAggregator) {
+  Start();
+  SeparateFromHolder(GetLeafOfFirstRow());
+  SeparateFromHolder(GetWriterNode());
+  Execute("LOCK TABLES t READ");
+  ASSERT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
+  EXPECT_THAT(Query("UNLOCK TABLES"), IsError(1152));
+}
+
+// The holder cannot distinguish this from the death of the three nodes.
+TEST_F(LockTablesFaultTest, UnlockNamesAMinorityThatWasIsolatedBeforeTheGrant) {
+  Start();
+  SimulatedNode& leaf = GetLeafOfFirstRow();
+  IsolateWithPair(GetWriterNode(), leaf);
+  Execute("LOCK TABLES t READ");
+  ASSERT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
+  ASSERT_EQ(Query("UNLOCK TABLES"), "OK");
+  EXPECT_THAT(Query("SHOW WARNINGS"), testing::AllOf(testing::HasSubstr(GetWriterNode().name()),
+                                                     testing::HasSubstr(leaf.name())));
+}
+
+TEST_F(LockTablesFaultTest, UnlockDoesNotWarnOnceTheLeavesHaveReportedTheirWrites) {
+  Start();
+  IsolateWithPair(GetWriterNode(), GetLeafOfFirstRow());
+  Execute("LOCK TABLES t READ");
+  cluster_->RunFor(3s);
+  GetWriterNode().Kill();
+  cluster_->fabric().Heal();
+  cluster_->RunFor(5s);
+  ASSERT_EQ(Query("UNLOCK TABLES"), "OK");
+  EXPECT_EQ(Query("SHOW WARNINGS"), "");
+}
+
+TEST_F(LockTablesFaultTest, AccountChangesNameAnIsolatedAggregatorUntilItConfirmsThem) {
   Start();
   Execute("CREATE USER clerk IDENTIFIED BY 'password'");
   Execute("GRANT SELECT ON shop.* TO clerk");
-  SimulatedNode& leaf = cluster_->GetLeaf(0);
-  const std::array<const SimulatedNode*, 3> minority = {&GetHolderNode(), &leaf,
-                                                        cluster_->FindPartner(leaf)};
-  for (const SimulatedNode& node : cluster_->nodes()) {
-    if (std::ranges::count(minority, &node) != 0) continue;
-    for (const SimulatedNode* member : minority) {
-      cluster_->fabric().SetBlocked(member->name(), node.name(), true);
-      cluster_->fabric().SetBlocked(node.name(), member->name(), true);
-    }
+  const std::string name = GetHolderNode().name();
+  IsolateWithPair(GetHolderNode(), cluster_->GetLeaf(0));
+  cluster_->RunFor(5s);
+  for (const char* sql : {"REVOKE SELECT ON shop.* FROM clerk",
+                          "ALTER USER clerk IDENTIFIED BY 'other'", "DROP USER clerk"}) {
+    ASSERT_EQ(writer_->Query(sql), "OK");
+    EXPECT_THAT(writer_->Query("SHOW WARNINGS"),
+                testing::HasSubstr(fmt::format("'{}' has not confirmed", name)))
+        << sql;
   }
-  cluster_->RunFor(5s);
-  ASSERT_EQ(writer_->Query("DROP USER clerk"), "OK");
-  cluster_->RunFor(5s);
+  const std::string list_unconfirmed = fmt::format(
+      "SELECT name FROM information_schema.aggregators WHERE IFNULL(map_version, 0) < {}",
+      writer_->Query("SELECT MAX(map_version) FROM information_schema.aggregators"));
+  EXPECT_EQ(writer_->Query(list_unconfirmed), name);
+  cluster_->fabric().Heal();
+  ExpectHealthy();
+  EXPECT_EQ(writer_->Query(list_unconfirmed), "");
   TestClient clerk(&cluster_->simulator(), cluster_->client_environment(),
                    GetHolderNode().GetMysqlAddress());
-  const std::string answer = clerk.LogIn("clerk", "password", "shop");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer, "OK"), "OK");
+  EXPECT_THAT(clerk.LogIn("clerk", "password", "shop"), IsError(1045));
+}
+
+TEST_F(LockTablesFaultTest, AnOpenSessionLosesADroppedAccountThatOnlyALeafKnows) {
+  for (int leaf_index = 0; leaf_index < 4; ++leaf_index) {
+    Start();
+    Execute("CREATE USER clerk IDENTIFIED BY 'password'");
+    Execute("GRANT SELECT ON shop.* TO clerk");
+    TestClient clerk(&cluster_->simulator(), cluster_->client_environment(),
+                     GetHolderNode().GetMysqlAddress());
+    ASSERT_EQ(clerk.LogIn("clerk", "password", "shop"), "OK");
+    const SimulatedNode& leaf = cluster_->GetLeaf(leaf_index);
+    for (const SimulatedNode& node : cluster_->nodes()) {
+      if (&node != &GetHolderNode() && &node != &leaf) SeparateFromHolder(node);
+    }
+    cluster_->RunFor(10s);
+    ASSERT_EQ(writer_->Query("DROP USER clerk"), "OK");
+    cluster_->RunFor(3s);
+    EXPECT_THAT(clerk.Query("SELECT n FROM t WHERE id = 0"), testing::HasSubstr("Access denied"))
+        << leaf.name();
+  }
 }
 
 TEST_F(LockTablesFaultTest, WaitsForASchemaJobThatHasOutlivedItsAggregator) {
   Start();
   const auto blocker = Connect(2);
   blocker->Query("BEGIN");
-  ASSERT_EQ(blocker->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+  ASSERT_EQ(blocker->Query(kUpdateFirstRow), "OK 1");
   writer_->SendQuery("CREATE INDEX by_n ON t (n)");
   cluster_->RunFor(1s);
   GetWriterNode().Kill();

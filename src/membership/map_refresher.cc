@@ -1,0 +1,26 @@
+#include "membership/map_refresher.h"
+
+namespace twinleaf::membership {
+namespace {
+
+// An ordinary election ends before the first poll.
+constexpr int kPollTickCount = 10;
+
+}  // namespace
+
+void MapRefresher::HandleTick() {
+  // A login needs a master's confirmation or a poll. Before the first one, the map's addresses can
+  // all be outdated, and a failed dial also closes the connection that the peer has just opened.
+  if (link_->confirmation_time() == MonotonicTime::min() && !poller_->has_polled()) return;
+  idle_tick_count_ = link_->IsMasterLost() && !is_polling_ ? idle_tick_count_ + 1 : 0;
+  if (idle_tick_count_ < kPollTickCount) return;
+  is_polling_ = true;
+  poller_->FetchNewestMap([this](VersionPoller::Result result) {
+    is_polling_ = result.majority_version == 0;
+    if (!is_polling_) return;
+    // An answer with a newer version starts the fetch.
+    collector_->Query([this](const topology::ClusterStatus&) { is_polling_ = false; });
+  });
+}
+
+}  // namespace twinleaf::membership
