@@ -74,6 +74,8 @@ struct PlanContext {
   // A locking read of a table with catalog::PendingCutover::kPrimaryKey also locks the key that
   // each row has in the previous definition, whose transactions may still be open.
   bool locks_former_keys = false;
+  bool reads_summaries_from_snapshot =
+      false;                           // An INSERT ... SELECT with GROUP BY locks no source.
   size_t max_work = kMaxPlanningWork;  // Beyond it, planning fails with errors::kStatementTooLarge.
 };
 

@@ -31,8 +31,10 @@ class Engine {
   virtual Answer Execute(const std::string& statement) = 0;
 };
 
-// Starts a simulated Twinleaf cluster in this process.
-std::unique_ptr<Engine> CreateSimulatedEngine(uint32_t partition_count);
+// Starts a simulated Twinleaf cluster in this process. Its buffers and transactions spill from
+// `spill_threshold` bytes on.
+std::unique_ptr<Engine> CreateSimulatedEngine(uint32_t partition_count,
+                                              std::optional<size_t> spill_threshold = {});
 
 // Connects as root, without a password, to a Twinleaf or MySQL server on the loopback interface.
 // For MySQL it removes Twinleaf's sharding clauses from the statements.

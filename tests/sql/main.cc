@@ -3,7 +3,6 @@
 
 #include <CLI/CLI.hpp>
 
-#include "execution/memory_budget.h"
 #include "tests/sql/runner.h"
 
 namespace twinleaf::sql_runner {
@@ -12,6 +11,7 @@ namespace {
 struct Options {
   std::vector<std::string> paths;
   uint32_t partition_count = 16;
+  std::optional<size_t> spill_threshold;
   uint16_t port = 0;
   std::string setup_statement;
   bool should_update = false;
@@ -19,9 +19,10 @@ struct Options {
 
 Status RunFile(const std::string& path, const Options& options, Totals& totals) {
   TL_ASSIGN_OR_RETURN(std::vector<Record> records, ReadScript(path));
-  TL_ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
-                      options.port != 0 ? ConnectToServer(options.port)
-                                        : CreateSimulatedEngine(options.partition_count));
+  TL_ASSIGN_OR_RETURN(
+      const std::unique_ptr<Engine> engine,
+      options.port != 0 ? ConnectToServer(options.port)
+                        : CreateSimulatedEngine(options.partition_count, options.spill_threshold));
   if (!options.setup_statement.empty()) {
     const Answer answer = engine->Execute(options.setup_statement);
     if (answer.error_number != 0) return absl::InvalidArgumentError(answer.error_message);
@@ -41,9 +42,8 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--port", options.port, "Use the Twinleaf or MySQL server on this loopback port");
   app.add_option("--setup", options.setup_statement, "A statement to run before each script");
-  app.add_option_function<size_t>(
-      "--spill-threshold", twinleaf::execution::SetSpillThresholdForTesting,
-      "The bytes from which each buffer of the in-process server spills");
+  app.add_option("--spill-threshold", options.spill_threshold,
+                 "The bytes from which each buffer of the in-process server spills");
   app.add_flag("--update", options.should_update, "Store the actual lines in `result` records");
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -1,4 +1,5 @@
 #include "base/check.h"
+#include "execution/memory_budget.h"
 #include "tests/sql/engine.h"
 #include "tests/support/simulated_aggregator/simulated_aggregators.h"
 
@@ -7,7 +8,8 @@ namespace {
 
 class SimulatedEngine : public Engine {
  public:
-  explicit SimulatedEngine(uint32_t partition_count) : cluster_(1, partition_count) {
+  SimulatedEngine(uint32_t partition_count, const transaction::EngineOptions& options)
+      : cluster_(1, partition_count, {}, options) {
     TL_CHECK(client_->LogIn("root", "password") == "OK");
   }
 
@@ -39,8 +41,14 @@ class SimulatedEngine : public Engine {
 
 }  // namespace
 
-std::unique_ptr<Engine> CreateSimulatedEngine(uint32_t partition_count) {
-  return std::make_unique<SimulatedEngine>(partition_count);
+std::unique_ptr<Engine> CreateSimulatedEngine(uint32_t partition_count,
+                                              std::optional<size_t> spill_threshold) {
+  transaction::EngineOptions options = simulation::ClusterOptions().engine;
+  if (spill_threshold) {
+    execution::SetSpillThresholdForTesting(*spill_threshold);
+    options.max_unspilled_size = *spill_threshold;
+  }
+  return std::make_unique<SimulatedEngine>(partition_count, options);
 }
 
 }  // namespace twinleaf::sql_runner

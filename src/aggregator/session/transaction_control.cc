@@ -27,6 +27,13 @@ bool TransactionControl::LocksAllReads() const {
   return !settings_->autocommit && next_isolation_.value_or(settings_->isolation) == kSerializable;
 }
 
+bool TransactionControl::HasAssignedReadCommitted() const {
+  constexpr access::Isolation kReadCommitted = access::Isolation::kReadCommitted;
+  if (IsOpen()) return has_assigned_isolation_ && isolation_ == kReadCommitted;
+  if (next_isolation_) return next_isolation_ == kReadCommitted;
+  return settings_->has_assigned_isolation && settings_->isolation == kReadCommitted;
+}
+
 Status TransactionControl::PrepareStatement(bool is_write) {
   if (!settings_->autocommit && !IsOpen()) Begin();
   has_accessed_data_ = true;
@@ -145,6 +152,7 @@ void TransactionControl::ClearSavepoints() {
 }
 
 void TransactionControl::Begin() {
+  has_assigned_isolation_ = next_isolation_ || settings_->has_assigned_isolation;
   isolation_ = std::exchange(next_isolation_, std::nullopt).value_or(settings_->isolation);
   is_read_only_ = std::exchange(next_is_read_only_, std::nullopt).value_or(settings_->is_read_only);
   has_accessed_data_ = false;

@@ -35,6 +35,8 @@ class TransactionControl {
   // Returns whether the next statement is part of a SERIALIZABLE transaction. One that commits by
   // itself is serializable on a snapshot.
   bool LocksAllReads() const;
+  // Returns whether the next statement has READ COMMITTED by assignment, and not by default.
+  bool HasAssignedReadCommitted() const;
   // Returns whether the transaction of the next statement continues after it, and may write.
   bool CanWriteAfterStatement() const {
     return (IsOpen() || !settings_->autocommit) && !IsReadOnly();
@@ -110,6 +112,7 @@ class TransactionControl {
   std::optional<access::Isolation> next_isolation_;
   std::optional<bool> next_is_read_only_;
   access::Isolation isolation_ = access::Isolation::kReadCommitted;
+  bool has_assigned_isolation_ = false;
   bool is_read_only_ = false;
   bool has_accessed_data_ = false;  // The transaction has used a table or taken a snapshot.
   bool has_dump_snapshot_ = false;

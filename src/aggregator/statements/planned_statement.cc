@@ -196,7 +196,8 @@ planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
           .visibility = &session,
           .locks_all_reads = session.transaction().LocksAllReads(),
           .locks_former_keys =
-              session.thread().schema_service().cutover_completer().HasTimedOutCutover()};
+              session.thread().schema_service().cutover_completer().HasTimedOutCutover(),
+          .reads_summaries_from_snapshot = session.transaction().HasAssignedReadCommitted()};
 }
 
 planner::PlanContext MakePlanContext(const Request& request) {

@@ -24,6 +24,8 @@ using TargetRead = plan::Insert::TargetRead;
 
 constexpr size_t kMaxLeafBatchSize = size_t{4} << 20;
 constexpr size_t kPrefetchRowCount = 256;
+// Of the rows that an INSERT ... SELECT keeps decoded.
+constexpr size_t kMaxDecodedSize = size_t{16} << 20;
 
 std::set<plan::Slot> CollectSlots(const expression::Expression& root) {
   std::set<plan::Slot> slots;
@@ -33,7 +35,7 @@ std::set<plan::Slot> CollectSlots(const expression::Expression& root) {
   return slots;
 }
 
-// The converted rows of one statement.
+// The converted rows of one statement. The indexes of its functions refer to the current batch.
 struct NewRows {
   struct Header {
     uint64_t number = 0;
@@ -44,6 +46,9 @@ struct NewRows {
       : width(column_count), charge(frame.memory()), source_rows(frame, source_slots) {}
 
   size_t size() const { return headers.size(); }
+  bool HasNextBatch() const {
+    return backlog != nullptr && backlog->read_row_count < backlog->rows.size();
+  }
   std::span<Value> GetValues(size_t row) { return std::span(values).subspan(row * width, width); }
   NewRow GetRow(size_t row) {
     return {GetValues(row), headers[row].number, headers[row].has_generated_value};
@@ -70,6 +75,19 @@ struct NewRows {
   uint64_t source_row_count = 0;
   RowBuffer source_rows;  // Empty unless the assignments read columns of the source.
   Row restored_variables;
+
+  // The rows of the later batches, or null while there is only one batch.
+  struct Backlog {
+    Backlog(Frame& frame, std::span<const plan::Slot> slots, uint64_t row_number)
+        : rows(frame, slots), first_row_number(row_number) {}
+
+    RowBuffer rows;
+    uint64_t first_row_number;
+    std::vector<bool> has_row;  // For each row number from that one on. IGNORE drops some rows.
+    size_t read_row_count = 0;
+    size_t read_number_count = 0;
+  };
+  std::unique_ptr<Backlog> backlog;
 };
 
 // Rows of a NewRows, without `end`.
@@ -151,24 +169,23 @@ class InsertBody : public StatementBody {
     const auto read_rows = [&] { return ReadRows(frame, writer, rows); };
     TL_RETURN_IF_ERROR(bulk_writer ? bulk_writer->ConvertRows(is_source_self_contained_, read_rows)
                                    : read_rows());
-    for (uint32_t position = 0; position < rows.width; ++position) {
-      const catalog::Column& column = GetColumn(position);
-      if (column.sequence_id == 0 || (!column.is_hidden && bulk_writer == nullptr)) continue;
-      TL_RETURN_IF_ERROR(
-          AssignSequenceValues(position, 0, /*stops_at_new_block=*/false, frame, rows).status());
-    }
+    TL_RETURN_IF_ERROR(AssignEarlySequenceValues(frame, rows));
     if (bulk_writer != nullptr) {
       TL_RETURN_IF_ERROR(CompleteRows({0, rows.size()}, writer, rows).status());
       return WriteInBulk(rows, *bulk_writer);
     }
 
-    if (node_.writes_parents_first && frame.statement()->foreign_key_checks) {
+    if (ReordersRows(frame)) {
       TL_ASSIGN_OR_RETURN(
           std::vector<size_t> order,
           OrderParentsFirst(*node_.target.table, rows.values, node_.is_ignore, frame));
       TL_RETURN_IF_ERROR(rows.Reorder(std::move(order), frame));
     }
-    const Status status = WriteRows(rows, frame, writer, entries, counts);
+    Status status = WriteRows(rows, frame, writer, entries, counts);
+    while (status.ok() && rows.HasNextBatch()) {
+      TL_RETURN_IF_ERROR(ReadNextBatch(frame, rows));
+      status = WriteRows(rows, frame, writer, entries, counts);
+    }
     if (access::GetRetryReason(status) == access::RetryReason::kGeneratedValueExists) {
       frame.statement()->sequences->DiscardBlock(
           {*node_.target.table, *table_.writer.auto_increment_column()});
@@ -258,7 +275,59 @@ class InsertBody : public StatementBody {
       TL_ASSIGN_OR_RETURN(const bool is_valid, writer.CompleteRow(row_number));
       if (!is_valid) return OkStatus();
     }
-    TL_RETURN_IF_ERROR(expressions == nullptr ? frame.GrowAhead(rows.values) : OkStatus());
+    if (expressions != nullptr) return AddToBatch(row_number, frame, rows);
+    if (rows.backlog == nullptr && IsBatchFull(rows, frame) &&
+        frame.statement()->bulk_writer == nullptr && !ReordersRows(frame)) {
+      rows.backlog = std::make_unique<NewRows::Backlog>(frame, node_.target.row, row_number);
+    }
+    if (NewRows::Backlog* backlog = rows.backlog.get()) {
+      backlog->has_row.resize(row_number - backlog->first_row_number);
+      backlog->has_row.push_back(true);
+      return backlog->rows.SaveRow();
+    }
+    TL_RETURN_IF_ERROR(frame.GrowAhead(rows.values));
+    return AddToBatch(row_number, frame, rows);
+  }
+
+  static bool IsBatchFull(const NewRows& rows, Frame& frame) {
+    return rows.size() > 1 && (rows.charge.size() > kMaxDecodedSize ||
+                               frame.memory()->ShouldSpill(rows.charge.size()));
+  }
+
+  bool ReordersRows(Frame& frame) const {
+    return node_.writes_parents_first && frame.statement()->foreign_key_checks;
+  }
+
+  Status ReadNextBatch(Frame& frame, NewRows& rows) const {
+    NewRows::Backlog& backlog = *rows.backlog;
+    rows.headers.clear();
+    rows.values.clear();
+    rows.charge.Release(rows.charge.size());
+    while (rows.HasNextBatch() && !IsBatchFull(rows, frame)) {
+      TL_RETURN_IF_ERROR(frame.CountRow());
+      const size_t index = backlog.read_number_count++;
+      if (!backlog.has_row[index]) continue;
+      TL_RETURN_IF_ERROR(backlog.rows.RestoreRow(backlog.read_row_count++));
+      TL_RETURN_IF_ERROR(AddToBatch(backlog.first_row_number + index, frame, rows));
+    }
+    return AssignEarlySequenceValues(frame, rows);
+  }
+
+  // Assigns the sequence values that WriteRows() does not.
+  Status AssignEarlySequenceValues(Frame& frame, NewRows& rows) const {
+    for (uint32_t position = 0; position < rows.width; ++position) {
+      const catalog::Column& column = GetColumn(position);
+      if (column.sequence_id == 0 ||
+          (!column.is_hidden && frame.statement()->bulk_writer == nullptr))
+        continue;
+      TL_RETURN_IF_ERROR(
+          AssignSequenceValues(position, 0, /*stops_at_new_block=*/false, frame, rows).status());
+    }
+    return OkStatus();
+  }
+
+  // Takes the row from the target's slots.
+  Status AddToBatch(uint64_t row_number, Frame& frame, NewRows& rows) const {
     rows.headers.push_back({row_number});
     for (const plan::Slot slot : node_.target.row) rows.values.push_back(std::move(frame[slot]));
     return rows.charge.Add(GetRowSize(rows.GetValues(rows.size() - 1)));
@@ -342,7 +411,7 @@ class InsertBody : public StatementBody {
     const std::optional<uint32_t> column = table_.writer.auto_increment_column();
     for (size_t next = 0; next < rows.size();) {
       RowRange range{next, rows.size()};
-      bool is_last = true;
+      bool is_last = !rows.HasNextBatch();
       if (column) {
         TL_ASSIGN_OR_RETURN(
             range.end,
@@ -352,7 +421,7 @@ class InsertBody : public StatementBody {
           if (rows.headers[row].has_generated_value) continue;
           highest = std::max(highest, ConvertToSequenceValue(rows.GetValues(row)[*column]));
         }
-        is_last = range.end == rows.size() &&
+        is_last = is_last && range.end == rows.size() &&
                   !frame.statement()->sequences->NeedsAllocators({table, *column}, highest);
       }
       next = range.end;
@@ -361,7 +430,7 @@ class InsertBody : public StatementBody {
         TL_RETURN_IF_ERROR(WriteOnLeaves(rows, range, is_last, frame, counts));
       } else {
         TL_RETURN_IF_ERROR(WriteFromAggregator(rows, range, writer, entries, counts));
-        if (next == rows.size() || !entries.HoldsWrites())
+        if ((next == rows.size() && !rows.HasNextBatch()) || !entries.HoldsWrites())
           TL_RETURN_IF_ERROR(is_last ? entries.Finish() : entries.Flush());
       }
       if (column)

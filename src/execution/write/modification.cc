@@ -8,6 +8,7 @@
 #include <string>
 
 #include "execution/row_buffer.h"
+#include "execution/row_sorter.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -124,26 +125,48 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
 }
 
 Status Modification::VisitTargetRows(RowBuffer& source_rows, TargetRowVisitor visit) const {
-  Frame& frame = source_rows.frame();
-  // The primary key of each row that was visited, followed by the index of its target.
-  absl::flat_hash_set<std::string> visited_keys;
-  MemoryCharge charge(frame.memory());
-  Row row;
-  for (size_t step = 0; step < source_rows.size() * tables_.size(); ++step) {
-    const size_t target = node_.is_delete ? step / source_rows.size() : step % tables_.size();
-    const size_t source_row = node_.is_delete ? step % source_rows.size() : step / tables_.size();
-    TL_RETURN_IF_ERROR(frame.CountRow());
+  if (!node_.has_joins) return VisitJoinedRows(source_rows, visit);
+  TL_ASSIGN_OR_RETURN(const std::vector<bool> is_first_visit, FindFirstVisits(source_rows));
+  size_t step = 0;
+  return VisitJoinedRows(source_rows, [&](size_t target, size_t source_row) {
+    return is_first_visit[step++] ? visit(target, source_row) : OkStatus();
+  });
+}
+
+Status Modification::VisitJoinedRows(RowBuffer& source_rows, TargetRowVisitor visit) const {
+  const size_t row_count = source_rows.size();
+  for (size_t step = 0; step < row_count * tables_.size(); ++step) {
+    const size_t target = node_.is_delete ? step / row_count : step % tables_.size();
+    const size_t source_row = node_.is_delete ? step % row_count : step / tables_.size();
+    TL_RETURN_IF_ERROR(source_rows.frame().CountRow());
     TL_RETURN_IF_ERROR(source_rows.RestoreRow(source_row));
-    if (node_.has_joins) {
-      std::string key = EncodeTargetKey(target, frame, row);
-      if (key.empty()) continue;
-      ByteWriter(&key).WriteVarint(target);
-      if (!visited_keys.insert(key).second) continue;
-      TL_RETURN_IF_ERROR(charge.Add(key.size() + kHashEntrySize));
-    }
     TL_RETURN_IF_ERROR(visit(target, source_row));
   }
   return OkStatus();
+}
+
+StatusOr<std::vector<bool>> Modification::FindFirstVisits(RowBuffer& source_rows) const {
+  // Maps the primary key of a row, followed by the index of its target, to its steps.
+  RowSorter steps(source_rows.frame());
+  size_t step_count = 0;
+  Row row;
+  TL_RETURN_IF_ERROR(VisitJoinedRows(source_rows, [&](size_t target, size_t /*source_row*/) {
+    std::string step;
+    ByteWriter(&step).WriteVarint(step_count++);
+    std::string key = EncodeTargetKey(target, source_rows.frame(), row);
+    if (key.empty()) return OkStatus();
+    ByteWriter(&key).WriteVarint(target);
+    return steps.AddEntry(key, step);
+  }));
+
+  std::vector<bool> is_first_visit(step_count);
+  std::string previous_key;
+  TL_RETURN_IF_ERROR(steps.VisitEntries([&](std::string_view key, std::string_view step) {
+    is_first_visit[ByteReader(step).ReadVarint()] = key != previous_key;
+    previous_key = key;
+    return OkStatus();
+  }));
+  return is_first_visit;
 }
 
 std::string Modification::EncodeTargetKey(size_t target, Frame& frame, Row& scratch) const {

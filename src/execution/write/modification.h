@@ -41,6 +41,11 @@ class Modification {
   // Calls `visit` once for each row of each target, with its first source row in the slots. A
   // DELETE finishes one target before the next.
   Status VisitTargetRows(RowBuffer& source_rows, TargetRowVisitor visit) const;
+  // The same for every pair of a target and a source row. Each call of `visit` is a step.
+  Status VisitJoinedRows(RowBuffer& source_rows, TargetRowVisitor visit) const;
+  // Returns for each step whether it is the first that has its target row.
+  StatusOr<std::vector<bool>> FindFirstVisits(RowBuffer& source_rows) const;
+
   // Returns the primary key of the row in the slots, or "" after an outer join without a match.
   std::string EncodeTargetKey(size_t target, Frame& frame, Row& scratch) const;
   Status AssignAllRows(RowBuffer& source_rows, AssignedRows* assigned_rows) const;

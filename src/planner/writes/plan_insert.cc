@@ -184,6 +184,14 @@ TargetRead PlanTargetReads(std::span<const binder::FromBinder::TableRead> reads,
   return TargetRead::kLatest;
 }
 
+// Returns whether `query` or one of its derived tables has a GROUP BY clause.
+bool IsSummary(const LogicalQuery& query) {
+  return !query.group_keys.empty() ||
+         std::ranges::any_of(query.from.sources, [](const auto& source) {
+           return source->query != nullptr && !source->is_subquery && IsSummary(*source->query);
+         });
+}
+
 }  // namespace
 
 StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
@@ -385,6 +393,7 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   insert->writes_parents_first = needs_order &&
                                  insert->on_duplicate == plan::Insert::OnDuplicate::kFail &&
                                  !(insert->is_ignore && HasDefinedOrder(*query));
+  if (context_.reads_summaries_from_snapshot && IsSummary(*query)) logical_.default_lock.reset();
   return FinishInsert({.sources = {MakeDerivedSource(query)}}, values, *insert);
 }
 

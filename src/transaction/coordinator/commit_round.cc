@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/errors_spill.h"
 #include "transaction/coordinator/commit_decision.h"
 
 namespace twinleaf::transaction {
@@ -72,7 +73,9 @@ Status CommitRound::WaitForReplies(bool fails_on_suspicion) {
         return !request.status.ok() || (fails_on_suspicion && NeedsRerouting(request));
       });
   if (failed == nullptr) return OkStatus();
-  if (HasErrorCode(failed->status, errors::kRetryable)) return failed->status;
+  if (HasErrorCode(failed->status, errors::kRetryable) ||
+      HasErrorCode(failed->status, errors::kTemporarySpaceFull))
+    return failed->status;
   return MakeFailedLeafError(targets_[failed->target_indexes[0]]);
 }
 

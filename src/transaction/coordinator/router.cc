@@ -333,6 +333,8 @@ void Router::HandleReply(Link& link, const Reply& reply) {
   request->has_increments = reply.has_increments;
   request->has_commit_dependency = reply.has_commit_dependency;
   request->needs_staging = reply.needs_staging;
+  request->output_part_counts.assign(reply.output_part_counts.begin(),
+                                     reply.output_part_counts.end());
   if (!reply.write_conflicts.empty()) request->write_conflicts = reply.write_conflicts;
   if (!reply.chunk.empty()) request->outputs.emplace_back(reply.chunk);
   request->split_chunk_size += reply.split_chunk_size;

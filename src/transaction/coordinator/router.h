@@ -76,6 +76,7 @@ struct Request {
   bool has_commit_dependency = false;
   bool needs_staging = false;
   std::string write_conflicts;
+  std::vector<uint64_t> output_part_counts;
   List<PartitionId> partitions;
   // The unread chunks of a read, or the outputs of a write by index in `partitions`.
   List<std::string> outputs;

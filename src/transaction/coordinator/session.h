@@ -13,6 +13,8 @@
 
 namespace twinleaf::transaction {
 
+class WriteResult;
+
 // The statements and transactions of one client connection. session.cc has their life cycle;
 // session_writes.cc has the write calls, and ReadCoordinator the reads.
 class Session final : public access::DataSession {
@@ -77,7 +79,7 @@ class Session final : public access::DataSession {
   // nothing if it has not been applied and needs the ordinary two rounds.
   std::optional<Status> TryInsertAndCommit(const Invocation& invocation);
   Status RunWrites(const Invocation& invocation, List<uint32_t> target_indexes,
-                   std::span<std::string> outputs);
+                   WriteResult& result);
   // Notes the reply to a request that locks rows of `partition` and has not been refused. Returns
   // errors::kRetryable if the transaction is lost.
   Status AddWriteReply(const Request& request, PartitionId partition);

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "transaction/coordinator/commit_decision.h"
 #include "transaction/coordinator/session.h"
+#include "transaction/coordinator/write_result.h"
 #include "transaction/protocol/deadlock_error.h"
 
 namespace twinleaf::transaction {
@@ -13,32 +14,14 @@ namespace {
 
 using Effect = access::Program::Effect;
 
-class WriteResult final : public access::CallResult {
- public:
-  explicit WriteResult(size_t stream_count) : outputs_(stream_count), is_read_(stream_count) {}
-
-  size_t GetStreamCount() const override { return outputs_.size(); }
-
-  StatusOr<std::string_view> ReadChunk(size_t stream_index) override {
-    if (std::exchange(is_read_[stream_index], true)) return std::string_view();
-    return outputs_[stream_index];
-  }
-
-  std::span<std::string> outputs() { return {outputs_.data(), outputs_.size()}; }
-
- private:
-  List<std::string> outputs_;
-  List<bool> is_read_;
-};
-
 }  // namespace
 
 StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocation& invocation) {
   const size_t target_count = invocation.targets.size();
-  auto result = std::make_unique<WriteResult>(target_count);
+  auto result = std::make_unique<WriteResult>(&state_, target_count);
   if (is_single_call_ && !is_in_transaction_ && state_.transaction == nullptr) {
     const std::optional<Status> status =
-        target_count == 1 ? RunAutocommitWrite(invocation, result->outputs().data())
+        target_count == 1 ? RunAutocommitWrite(invocation, result->GetLastChunk(0))
                           : TryInsertAndCommit(invocation);
     if (status && !status->ok()) return *status;
     if (status) return result;
@@ -58,7 +41,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   Status status;
   if (target_count > 1 && target_count == router_->partition_count()) {
     const auto run_alone = [&](uint32_t index) {
-      if (status.ok()) status = RunWrites(invocation, {index}, result->outputs());
+      if (status.ok()) status = RunWrites(invocation, {index}, *result);
       indexes.erase(indexes.begin() + index);
     };
     // While it waits for the reader of that copy, it holds no other.
@@ -72,7 +55,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
     // way they queue on the first copy.
     run_alone(0);
   }
-  if (status.ok()) status = RunWrites(invocation, std::move(indexes), result->outputs());
+  if (status.ok()) status = RunWrites(invocation, std::move(indexes), *result);
   if (status.ok() && is_lock_only) {
     state_.transaction->lock_program_ids.push_back(invocation.program.id);
     if (router_->catalog_version() != catalog_version) {
@@ -182,7 +165,7 @@ Status Session::WaitForWrites(RequestBatch& batch) {
 }
 
 Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_indexes,
-                          std::span<std::string> outputs) {
+                          WriteResult& result) {
   for (RetryState retry; !target_indexes.empty();) {
     RequestBatch batch(router_, &state_.waiter);
     std::optional<PartitionId> refused;
@@ -219,10 +202,7 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
         continue;
       }
       TL_RETURN_IF_ERROR(AddWriteReply(request, invocation.GetRefusedPartition(request)));
-      if (!request.status.ok()) continue;
-      for (size_t i = 0; i < request.outputs.size(); ++i) {
-        outputs[request.target_indexes[i]] = std::move(request.outputs[i]);
-      }
+      if (request.status.ok()) result.TakeOutputs(last_call_number_, request);
     }
     TL_RETURN_IF_ERROR(status);
     if (refused) TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(*refused, retry));

@@ -52,12 +52,23 @@ struct PreparedValue {
   TL_ENCODED_FIELDS(timestamp, anchor, participants, shared_locks, exclusive_locks, batch, tables)
 };
 
+// A range in which a staged run has entries.
+struct RunBound {
+  uint32_t run_kind = 0;
+  std::string_view begin;
+  std::string_view end;
+  TL_ENCODED_FIELDS(run_kind, begin, end)
+};
+
 // See StagedCommitter. The parts take the place of PreparedValue::batch.
 struct StagedValue {
   uint64_t part_count = 0;
   // The transaction has no other participant, so its prepare record has committed it.
   bool is_committed = false;
-  TL_ENCODED_FIELDS(part_count, is_committed)
+  // The parts hold the sorted runs of a spilled branch instead of a batch. See RunStager.
+  bool has_runs = false;
+  List<RunBound> run_bounds;  // Set by the last part.
+  TL_ENCODED_FIELDS(part_count, is_committed, has_runs, run_bounds)
 };
 
 struct RangeLockValue {

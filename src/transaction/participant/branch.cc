@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
+#include "transaction/participant/spill/spilled_runs.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
@@ -83,6 +84,11 @@ void Branch::SetState(State state) {
   state_ = state;
 }
 
+bool Branch::HasWrites() const {
+  return (writes != nullptr && !writes->empty()) || is_staged || escrow.has_increments() ||
+         (spilled_runs != nullptr && spilled_runs->HasWrites());
+}
+
 void Branch::Interrupt(const Status& reason) {
   if (state_ != State::kRunning) return;
   interruption.Update(reason);
@@ -130,6 +136,11 @@ void Branch::WriteForEarlierCall(std::string_view key, std::string_view value,
 
 void Branch::UndoCalls(uint64_t first_call_number) {
   partition->escrow().UndoCalls(escrow, first_call_number);
+  if (spilled_runs != nullptr && !is_staged) [[unlikely]] {
+    auto runs = std::make_shared<SpilledRuns>(*spilled_runs);
+    runs->UndoCalls(first_call_number);
+    SetSpilledRuns(std::move(runs));
+  }
   if (fallback_writes && fallback_writes->call_number >= first_call_number) fallback_writes.reset();
   for (; !undo_log.empty() && undo_log.back().call_number >= first_call_number;
        undo_log.pop_back()) {
@@ -225,7 +236,7 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
 
 Status BranchTable::ChargeMemory(Branch& branch, size_t size) {
   TL_CHECK(!branch.has_ended());
-  if (branch.size + size >
+  if (branch.size - branch.spilled_size + size >
       options_->max_branch_size + branch.extra_size_limit + branch.before_image_size) {
     return MakeError(errors::kTransactionTooLarge,
                      "the transaction needs more than {} bytes in partition {}",
@@ -285,8 +296,16 @@ void BranchTable::ReleaseMemory(Branch& branch, size_t size) {
   }
 }
 
+void BranchTable::ReleaseSpilledMemory(Branch& branch) {
+  short_memory_size_ -= std::exchange(branch.short_memory_size, 0);
+  ReleaseMemory(branch, branch.memory_size);
+  branch.spilled_size = branch.size =
+      std::max({branch.size, options_->max_unstaged_size + 1, options_->max_small_branch_size + 1});
+  branch.before_image_size = branch.extra_size_limit = branch.extra_key_limit = 0;
+}
+
 void BranchTable::UndoCalls(Branch& branch, uint64_t first_call_number) {
-  if (branch.state() == Branch::State::kIdle &&
+  if (branch.spilled_runs == nullptr && branch.state() == Branch::State::kIdle &&
       branch.size + branch.argument_size > options_->max_small_branch_size &&
       !branch.undo_log.empty() && branch.undo_log.front().call_number >= first_call_number) {
     branch.DiscardUndoLog(*long_work_);

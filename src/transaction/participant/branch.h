@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -17,6 +18,8 @@
 #include "transaction/participant/partition/partition.h"
 
 namespace twinleaf::transaction {
+
+class SpilledOutput;
 
 // Identifies the state of one coordinator at one shard, between two link failures. Never reused.
 using PeerId = uint64_t;
@@ -56,9 +59,7 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // Stays true in the states after kPrepared.
   bool is_prepared() const { return write_set != nullptr; }
   bool is_anchor() const { return participants.anchor == partition->id(); }
-  bool HasWrites() const {
-    return (writes != nullptr && !writes->empty()) || is_staged || escrow.has_increments();
-  }
+  bool HasWrites() const;
 
   // Waits for the outcome of `commit_dependency`. Returns false after `timeout` or an interruption.
   bool WaitForCommitDependency(io::EventLoop* loop, Duration timeout);
@@ -81,7 +82,11 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   void DiscardUndoLog(const io::LongWorkScheduler& scheduler) {
     scheduler.DestroyInBackground(std::exchange(undo_log, {}));
   }
-  // Valid until the branch is prepared.
+  // Replaces `spilled_runs`, also for the next readers of `writes`.
+  void SetSpilledRuns(std::shared_ptr<const SpilledRuns> runs) {
+    GetMutableWrites().spilled_runs = spilled_runs = std::move(runs);
+  }
+  // Ignores spilled writes. Valid until the branch is prepared.
   bool HasWritten(std::string_view key) const {
     return writes != nullptr ? writes->contains(key)
                              : staged_set != nullptr && staged_set->index().contains(key);
@@ -97,6 +102,8 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   size_t value_size = 0;         // The part of both that the values of its writes take.
   size_t short_memory_size = 0;  // `memory_size` when it last counted as short.
   size_t before_image_size = 0;  // The part of `size` that only its commit record will have.
+  // The part of `size` that is on disk. Unless it is zero, the branch counts as large.
+  size_t spilled_size = 0;
   // What its move records add to the limits of EngineOptions.
   size_t extra_size_limit = 0;
   size_t extra_key_limit = 0;
@@ -108,6 +115,9 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // While it is open. Readers on other threads share `writes`, so it is copied on write.
   std::shared_ptr<WriteBuffer> writes;
   std::vector<UndoEntry> undo_log;
+  // Null until it has spilled. Once it is staged, these are the runs of `staged_set`.
+  std::shared_ptr<const SpilledRuns> spilled_runs;
+  std::map<uint64_t, std::shared_ptr<const SpilledOutput>> spilled_outputs;  // By call number.
   // For each call with DeadlockPolicy::kRevokeStatementLocks, its number and the locks before it.
   std::vector<std::pair<uint64_t, LockSavepoint>> lock_savepoints;
 
@@ -173,6 +183,9 @@ class BranchTable {
   Status ChargeMemory(Branch& branch, size_t size);
   // Like ChargeMemory(), without limits.
   void AddMemory(Branch& branch, size_t size);
+
+  // Follows a spill of the buffered writes and locks.
+  void ReleaseSpilledMemory(Branch& branch);
 
   // Like Branch::UndoCalls(). If that undoes all writes of a large branch, it takes constant time
   // and releases the memory of their values.

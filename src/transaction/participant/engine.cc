@@ -139,7 +139,7 @@ void Engine::HandleRequests(const rpc::Message& message) {
       &Engine::HandleSealSnapshot, &Engine::HandleReleaseSnapshot,
       &Engine::HandleSchemaVersionBarrier, &Engine::HandleDeadlockProbe,
       &Engine::HandleReportShedding, &Engine::HandleFencingToken, &Engine::HandleCallPart,
-      &Engine::HandleFetchWrites, &Engine::HandleStoreWrites>;
+      &Engine::HandleFetchOutput, &Engine::HandleFetchWrites, &Engine::HandleStoreWrites>;
   bool is_in_range = true;
   const bool is_valid =
       Handlers::DispatchPayload(message.payload, [&](auto handler, const auto& request) {
@@ -275,6 +275,10 @@ void Engine::HandleSealSnapshot(Peer& peer, const SealSnapshot& message) {
 
 void Engine::HandleReleaseSnapshot(Peer& peer, const ReleaseSnapshot& message) {
   peer.snapshots.erase(message.snapshot_id);
+}
+
+void Engine::HandleFetchOutput(Peer& peer, const FetchOutput& message) {
+  writes_.HandleFetchOutput(peer, message);
 }
 
 void Engine::HandleFetchWrites(Peer& peer, const FetchWrites& message) {

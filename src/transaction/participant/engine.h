@@ -71,6 +71,7 @@ class Engine final : public replication::PrimaryObserver {
   void HandlePinSnapshot(Peer& peer, const PinSnapshot& message);
   void HandleSealSnapshot(Peer& peer, const SealSnapshot& message);
   void HandleReleaseSnapshot(Peer& peer, const ReleaseSnapshot& message);
+  void HandleFetchOutput(Peer& peer, const FetchOutput& message);
   void HandleFetchWrites(Peer& peer, const FetchWrites& message);
   void HandleStoreWrites(Peer& peer, const StoreWrites& message);
   // Links and control.

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/errors.h"
+#include "transaction/participant/spill/spilled_runs.h"
 #include "transaction/participant/versions/snapshot.h"
 
 namespace twinleaf::transaction {
@@ -22,6 +23,13 @@ void SendWrites(const ShardState& shard, Peer& peer, const FetchWrites& request)
   if (branch == nullptr || branch->state() != Branch::State::kIdle ||
       request.first_index > branch->undo_log.size()) {
     return shard.SendStatus(peer, request.request_id, MakeLostBranchError(request.partition));
+  }
+  if (branch->spilled_runs != nullptr && branch->spilled_runs->HasWrites()) {
+    return shard.SendStatus(
+        peer, request.request_id,
+        MakeError(errors::kRetryable,
+                  "partition {} has moved since the snapshot of a large transaction; try again",
+                  request.partition));
   }
   std::string batch;
   uint64_t index = request.first_index;

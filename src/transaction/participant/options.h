@@ -35,11 +35,13 @@ struct Safeguards {
 };
 
 struct EngineOptions {
-  // The bytes of writes and locks that one transaction may buffer in one partition.
+  // The bytes of writes and locks that one transaction may keep in memory for one partition.
   size_t max_branch_size = size_t{128} << 20;
-  // The keys that one transaction may write in one partition. Releasing their locks is one step of
+  // The written keys at which it spills at the latest. Releasing their locks is one step of
   // the shard's loop, and so is restoring them after a failover.
   size_t max_branch_key_count = 131072;
+  // The bytes at which it spills at the latest. See ShouldSpillBranch().
+  size_t max_unspilled_size = size_t{64} << 20;
   // Branches above the first size end in later turns of the loop. A turn prepares or ends about the
   // second size: a long one delays every request and can be taken for a failure of the leaf.
   size_t max_small_branch_size = size_t{64} << 10;

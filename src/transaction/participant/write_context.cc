@@ -4,12 +4,16 @@
 #include <limits>
 #include <utility>
 
+#include "absl/cleanup/cleanup.h"
 #include "access/key_class.h"
 #include "access/retry_reason.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "topology/partition_rules.h"
 #include "transaction/participant/locks/locking_cursor.h"
+#include "transaction/participant/spill/branch_spiller.h"
+#include "transaction/participant/spill/spilled_output.h"
+#include "transaction/participant/versions/write_conflicts.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
@@ -27,6 +31,13 @@ constexpr size_t kOutputReservationStep = 256 << 10;
 // All workers together, with a few copies each, could exceed the memory budget with larger values.
 constexpr size_t kLargeValueDivisor = 64;
 constexpr size_t kMaxOutputSize = size_t{64} << 20;
+// The targets of a call share the first size, beyond which their outputs spill in chunks between
+// the other two.
+constexpr size_t kSharedOutputSize = size_t{2} << 20;
+constexpr size_t kMinOutputChunkSize = size_t{16} << 10;
+constexpr size_t kMaxOutputChunkSize = size_t{448} << 10;
+// A read that passes more deleted rows than this continues on a worker.
+constexpr size_t kMaxInlineRowCount = 4096;
 // The memory of a buffered write beyond its key and value.
 constexpr size_t kEntryOverhead = 96;
 // Entries of KeyClass::kAuxiliary have an allowance of this many times a branch's limits.
@@ -42,13 +53,18 @@ constexpr size_t kMaxBatchSize = 256 << 10;
 // Ends a read at the first write set whose outcome it needs.
 class NonBlockingController final : public ReadController {
  public:
-  Status CountRows(size_t) override { return OkStatus(); }
+  Status CountRows(size_t row_count) override {
+    if (row_count > remaining_row_count) return MakeErrorFromText(errors::kCacheMiss, "");
+    remaining_row_count -= row_count;
+    return OkStatus();
+  }
   Status WaitForOutcome(WriteSet& write_set) override {
     blocker = &write_set;
     return MakeErrorFromText(errors::kInternal, "");
   }
 
   WriteSet* blocker = nullptr;
+  size_t remaining_row_count = kMaxInlineRowCount;
 };
 
 }  // namespace
@@ -63,6 +79,7 @@ class WriteContext::BatchingCursor final : public RewindableCursor {
     status_ = std::move(status);
     const WriteBuffer* writes = run->branch_->writes.get();
     if (writes == nullptr) return;
+    own_writes_.spilled_runs = writes->spilled_runs;
     size_t copied_size = 0;
     for (auto entry = writes->lower_bound(range_.begin);
          entry != writes->end() && range_.Contains(entry->first); ++entry) {
@@ -162,6 +179,7 @@ Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
     }
     std::optional<Snapshot> snapshot;
     if (HasErrorCode(status, errors::kCacheMiss)) {
+      controller.remaining_row_count = std::numeric_limits<size_t>::max();
       snapshot.emplace(*shard_.store);
       snapshot->Pin(branch_->partition);
       snapshot->Seal(visibility);
@@ -198,8 +216,46 @@ Status WriteContext::RunProgram(const CachedProgramPointer& cached_program) {
     step_count_ = kStepsPerTimeSlice;
   }
   TL_RETURN_IF_ERROR(WaitForCommitDependency());
-  if (call_.row_sharing != RowSharing::kNone) return RunWithRowSharing(cached_program);
-  return (*cached_program->code)->Run(*this);
+  TL_RETURN_IF_ERROR(SpillIfNeeded(0));
+  is_spill_deferred_ = call_.row_sharing != RowSharing::kNone && branch_->spilled_runs == nullptr;
+  Status status =
+      is_spill_deferred_ ? RunWithRowSharing(cached_program) : (*cached_program->code)->Run(*this);
+  return !spill_error_.ok() && HasErrorCode(status, errors::kTransactionTooLarge) ? spill_error_
+                                                                                  : status;
+}
+
+Status WriteContext::SpillIfNeeded(size_t next_size) {
+  if (is_spill_deferred_ || !ShouldSpillBranch(shard_, *branch_, next_size) || !spill_error_.ok())
+      [[likely]] {
+    return OkStatus();
+  }
+  TL_RETURN_IF_ERROR(branch_->interruption);
+  is_spill_deferred_ = true;
+  const absl::Cleanup allow_spills = [this] { is_spill_deferred_ = false; };
+  TL_RETURN_IF_ERROR(LockIncrementedKeys());
+  if (call_.snapshot_id != 0)
+    spilled_write_conflicts_ += FindWriteConflicts(shard_, *branch_, call_);
+  TL_RETURN_IF_ERROR(branch_->interruption);
+  spill_error_ = SpillBranch(shard_, *branch_);
+  return branch_->interruption;
+}
+
+void WriteContext::SpillOutputIfLong() {
+  // Only a call with a number leaves its branch open, and row sharing can repeat the program.
+  if (call_.call_number == 0 || call_.row_sharing != RowSharing::kNone || !spill_error_.ok() ||
+      output_->size() < std::min(kSharedOutputSize / call_.targets.size(), kMaxOutputChunkSize)) {
+    return;
+  }
+  if (spilled_output_ == nullptr)
+    spilled_output_ = std::make_shared<SpilledOutput>(shard_.environment);
+  spill_error_ = spilled_output_->AddChunk(*output_);
+  if (spill_error_.ok()) output_->clear();
+}
+
+uint64_t WriteContext::PublishSpilledOutput() {
+  if (spilled_output_ == nullptr) return 0;
+  branch_->spilled_outputs[call_.call_number] = spilled_output_;
+  return spilled_output_->part_count();
 }
 
 Status WriteContext::EndRowSharing() {
@@ -288,6 +344,7 @@ Status WriteContext::RunLongStep(size_t memory_size, absl::FunctionRef<void()> s
 }
 
 Status WriteContext::FlushOutputIfFull() {
+  if (output_->size() >= kMinOutputChunkSize) SpillOutputIfLong();
   if (output_->size() > kMaxOutputSize) {
     return MakeError(errors::kTransactionTooLarge,
                      "a locking statement returns more than {} bytes from partition {}",
@@ -323,6 +380,7 @@ std::unique_ptr<Cursor> WriteContext::ScanAndLock(const KeyRange& range, ScanDir
                                                   const access::RangeLock& lock) {
   // The cursor must see the branch's increments, as writes.
   Status status = LockIncrementedKeys();
+  if (status.ok()) status = SpillIfNeeded(0);
   return std::make_unique<LockingCursor>(
       std::make_unique<BatchingCursor>(this, range, direction, std::move(status)), range, direction,
       lock, &locks_);
@@ -438,6 +496,7 @@ Status WriteContext::LockIncrementedKeys() {
 }
 
 Status WriteContext::Lock(std::string_view key, access::LockMode mode, access::LockWait wait) {
+  TL_RETURN_IF_ERROR(SpillIfNeeded(key.size()));
   if (!HasIncrements(key)) return AcquireLock(key, mode, wait);
   Branch& branch = *branch_;
   branch.escrow.ReportCalls(std::numeric_limits<uint64_t>::max());
@@ -481,6 +540,10 @@ void WriteContext::RaiseSizeLimit(size_t size) {
 Status WriteContext::LockConditionally(std::string_view key, access::LockMode mode,
                                        access::LockWait wait,
                                        absl::FunctionRef<StatusOr<bool>()> should_keep) {
+  TL_RETURN_IF_ERROR(SpillIfNeeded(key.size()));
+  const absl::Cleanup restore = [this, was_deferred = std::exchange(is_spill_deferred_, true)] {
+    is_spill_deferred_ = was_deferred;
+  };
   const size_t held_count = branch_->held_locks.size();
   return PartitionAccess::LockConditionally(key, mode, wait, [&]() -> StatusOr<bool> {
     const bool is_new = branch_->held_locks.size() > held_count;
@@ -506,6 +569,7 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
                      "reserved for its log",
                      partition_.id());
   }
+  TL_RETURN_IF_ERROR(SpillIfNeeded(size));
   if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTimeSlice;
   if (key_class == KeyClass::kAuxiliary) [[unlikely]] {
     RaiseSizeLimit(size);

@@ -34,6 +34,11 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   Lsn dependency_lsn() const { return dependency_lsn_; }
   MemoryReservation TakeOutputMemory() { return std::move(output_memory_); }
 
+  // The result of FindWriteConflicts() for the writes that the run has spilled.
+  const std::string& spilled_write_conflicts() const { return spilled_write_conflicts_; }
+  // Offers the spilled output, if any, to FetchOutput. Returns the number of its parts.
+  uint64_t PublishSpilledOutput();
+
   // Call one of these two, once. The second executes the message UpgradeLocks.
   Status RunProgram(const CachedProgramPointer& cached_program);
   Status EndRowSharing();
@@ -65,7 +70,9 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
   uint64_t CreateMoveTimestamp() override;
-  bool AllowsIncrements() const override { return call_.row_sharing == RowSharing::kIncrements; }
+  bool AllowsIncrements() const override {
+    return call_.row_sharing == RowSharing::kIncrements && branch_->spilled_runs == nullptr;
+  }
   StatusOr<access::IncrementResult> TryIncrement(
       std::string_view key, std::span<const access::Increment> increments,
       absl::FunctionRef<bool(std::string_view)> accepts_value) override;
@@ -102,6 +109,11 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
       absl::FunctionRef<bool(std::string_view)> accepts_value);
   // Sets the value of the pinned `counter`, unless it is known or the key does not exist.
   Status LoadValue(Counter& counter);
+  // Spills the branch if it should not buffer `next_size` more bytes. If the disk refuses, the run
+  // continues in memory as far as that allows.
+  Status SpillIfNeeded(size_t next_size);
+  void SpillOutputIfLong();
+
   void RaiseSizeLimit(size_t size);
   Status Write(std::string_view key, std::optional<std::string_view> value);
 
@@ -117,6 +129,10 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   Lsn dependency_lsn_ = 0;
   size_t step_count_ = 0;  // Since the last yield. A step takes about a microsecond.
   MemoryReservation output_memory_;
+  std::shared_ptr<SpilledOutput> spilled_output_;
+  std::string spilled_write_conflicts_;
+  Status spill_error_;
+  bool is_spill_deferred_ = false;  // A caller relies on the branch's lists of locks or writes.
   bool allows_increments_ = false;
   bool sees_previous_writes_ = false;
 };

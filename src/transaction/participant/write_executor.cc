@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "transaction/participant/spill/spilled_output.h"
 #include "transaction/participant/write_operation.h"
 
 namespace twinleaf::transaction {
@@ -61,6 +62,27 @@ void WriteExecutor::HandleUpgradeLocks(Peer& peer, const UpgradeLocks& request) 
   call.targets.push_back({.partition = {request.partition}, .has_branch = true});
   call.lock_options = request.lock_options;
   if (AdmitCall(peer, call, nullptr)) StartOperation<UpgradeLocksOperation>(peer, call);
+}
+
+void WriteExecutor::HandleFetchOutput(Peer& peer, const FetchOutput& request) {
+  const BranchPointer branch =
+      shard_->branches.FindBranch({peer.coordinator_id, request.transaction}, request.partition);
+  if (branch == nullptr || !branch->spilled_outputs.contains(request.call_number)) {
+    return shard_->SendStatus(peer, request.request_id, MakeLostBranchError(request.partition));
+  }
+  const std::shared_ptr<const SpilledOutput> output = branch->spilled_outputs[request.call_number];
+  if (request.part_index >= output->part_count())
+    return shard_->transport->CloseLink(peer.channel.endpoint());
+  if (request.part_index + 1 == output->part_count())
+    branch->spilled_outputs.erase(request.call_number);
+
+  fibers_.Start([this, &peer, request, output] {
+    const Operation operation(shard_, peer, request.request_id);
+    const StatusOr<std::string> part = output->ReadPart(request.part_index);
+    if (!part.ok()) return operation.SendStatus(part.status());
+    Reply reply{.chunk = *part};
+    operation.SendReply(reply);
+  });
 }
 
 bool WriteExecutor::AdmitCall(Peer& peer, const WriteCall& call, const CachedProgram* program) {

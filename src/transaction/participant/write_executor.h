@@ -26,6 +26,7 @@ class WriteExecutor {
                             const CachedProgramPointer& program);
   void HandleWriteAndPrepare(Peer& peer, const WriteAndPrepare& call,
                              const CachedProgramPointer& program);
+  void HandleFetchOutput(Peer& peer, const FetchOutput& request);
   void HandleUpgradeLocks(Peer& peer, const UpgradeLocks& request);
 
  private:

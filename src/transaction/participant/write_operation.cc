@@ -85,6 +85,8 @@ Status WriteOperation::RunProgram(TargetState& target) {
   }
   target.output_memory = context.TakeOutputMemory();
   target.dependency_lsn = context.dependency_lsn();
+  write_conflicts_ += context.spilled_write_conflicts();
+  if (status.ok()) target.output_part_count = context.PublishSpilledOutput();
   if (status.ok() && call_->snapshot_id != 0) {
     write_conflicts_ += FindWriteConflicts(shard_, branch, *call_);
   }
@@ -116,6 +118,10 @@ void WriteOperation::SendResult() {
     reply.has_commit_dependency |= target.branch->commit_dependency != nullptr;
     reply.partitions.push_back(target.branch->partition->DescribePosition(target.output));
     reply_size += target.output.size();
+    if (target.output_part_count != 0) [[unlikely]] {
+      reply.output_part_counts.resize(reply.partitions.size());
+      reply.output_part_counts.back() = target.output_part_count;
+    }
   }
   reply.needs_staging = NeedsStaging();
   if (reply_size > kMaxReplySize) {
@@ -183,7 +189,8 @@ Status WriteAndCommitOperation::ExecuteTarget(TargetState& target) {
   Branch& branch = *target.branch;
   Status status = RunProgram(target);
   if (branch.is_decided()) return status;
-  if (branch.size > shard_.options.max_unstaged_size && status.ok()) [[unlikely]] {
+  if (branch.size > shard_.options.max_unstaged_size && status.ok() && branch.HasWrites())
+      [[unlikely]] {
     branch.SetState(Branch::State::kPreparePending);
     TL_RETURN_IF_ERROR(commits_.StageBranch(target.branch));
   }

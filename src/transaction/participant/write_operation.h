@@ -30,7 +30,8 @@ class WriteOperation : public Operation {
     std::string output;
     MemoryReservation output_memory;
     bool has_writes = false;
-    Lsn dependency_lsn = 0;  // See WriteContext::dependency_lsn().
+    uint64_t output_part_count = 0;  // See FetchOutput.
+    Lsn dependency_lsn = 0;          // See WriteContext::dependency_lsn().
   };
 
   // Runs the program, and waits until its result may be revealed.

@@ -76,6 +76,7 @@ enum class MessageType : uint8_t {
   kOutputPart,
   kFetchWrites,
   kStoreWrites,
+  kFetchOutput,
 };
 
 // In both directions, and only while the sender waits for the receiver.
@@ -309,10 +310,12 @@ struct Reply {
   List<Partition> partitions;
   // For a read, its targets. It may reveal a write whose own reply has reached no aggregator.
   List<Partition> read_positions;
+  // For a write, the parts that FetchOutput has for each of `partitions`. Empty if there are none.
+  List<uint64_t> output_part_counts;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_commit_dependency, chunk, write_conflicts,
                     split_chunk_size, partitions, read_positions, needs_staging, is_draining,
-                    is_low_on_space)
+                    is_low_on_space, output_part_counts)
 };
 
 // Large outputs of a write program precede their Reply, which omits them.
@@ -323,6 +326,18 @@ struct OutputPart {
   uint64_t total_size = 0;  // Of the target's output.
   std::string_view bytes;
   TL_ENCODED_FIELDS(request_id, target_index, total_size, bytes)
+};
+
+// Asks for a part of the chunks that precede Reply::Partition::output of a Write. Reply::chunk is
+// the part, followed by a byte that is 1 if it ends a chunk. The last part releases them all.
+struct FetchOutput {
+  static constexpr MessageType kType = MessageType::kFetchOutput;
+  uint64_t request_id = 0;
+  Timestamp transaction = 0;
+  PartitionId partition = 0;
+  uint64_t call_number = 0;
+  uint64_t part_index = 0;
+  TL_ENCODED_FIELDS(request_id, transaction, partition, call_number, part_index)
 };
 
 struct AcknowledgeChunk {
@@ -554,7 +569,7 @@ using WithAllMessages =
              Reply, AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot, Rollback,
              ValidateLocks, StageWrites, CommitOnePhase, Prepare, Resolve, ResolveReply,
              OutcomeRelease, SchemaVersionBarrier, DeadlockProbe, ReportShedding, FencingToken,
-             CallPart, AcknowledgeCallPart, OutputPart, FetchWrites, StoreWrites>;
+             CallPart, AcknowledgeCallPart, OutputPart, FetchWrites, StoreWrites, FetchOutput>;
 
 }  // namespace twinleaf::transaction
 

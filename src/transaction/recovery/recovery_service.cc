@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "transaction/participant/spill/spilled_runs.h"
+
 namespace twinleaf::transaction::recovery {
 namespace {
 
@@ -177,6 +179,12 @@ bool RecoveryService::FreezeBranches(const Request& request, const PartitionEntr
       branch->is_frozen = true;
       answer = DescribeBranch(*branch);
       AddWrites(branch->write_set->batch(), request, answer);
+      if (const auto& runs = branch->write_set->spilled_runs) {
+        // The answer is one message, so it lists only the first rows of such a transaction.
+        constexpr size_t kMaxListedSize = size_t{8} << 20;
+        AddWrites(SpilledWriteReader(runs, kMaxListedSize).ReadBatch().value_or(""), request,
+                  answer);
+      }
       // An increment has no row image before its commit.
       const int row_count = answer.writes_size();
       AddWrites(branch->write_set->increments, request, answer);

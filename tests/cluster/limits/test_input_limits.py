@@ -134,8 +134,7 @@ def test_overlapping_range_locks_keep_to_the_limit(start_cluster):
             holder = stack.enter_context(cluster.connect(autocommit=False))
             query(holder, "SELECT id FROM shop.items FOR SHARE")
         reader = stack.enter_context(cluster.connect(autocommit=False))
-        with pytest.raises(pymysql.MySQLError, match="1197"):
-            query(reader, f"SELECT id FROM shop.items WHERE id IN ({ids}) FOR SHARE")
+        assert query(reader, f"SELECT id FROM shop.items WHERE id IN ({ids}) FOR SHARE") == []
     assert max(peaks.values()) <= 1, peaks
 
 

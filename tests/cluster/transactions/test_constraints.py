@@ -231,6 +231,9 @@ def test_auto_increment_outlives_a_lost_pair(start_cluster):
 def test_statement_beyond_the_memory_limit_fails_alone(connection):
     query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
     query(connection, "INSERT INTO t VALUES " + ", ".join(f"({key})" for key in range(1000)))
+    # The keys of a recursive UNION do not spill.
+    anchor = "SELECT CAST(CONCAT(REPEAT(a.id, 1000), b.id) AS BINARY) FROM t a, t b"
+    sql = f"WITH RECURSIVE r (text) AS ({anchor} UNION SELECT text FROM r) SELECT COUNT(*) FROM r"
     with pytest.raises(pymysql.OperationalError, match="bytes for buffered rows"):
-        query(connection, "SELECT REPEAT(a.id, 1000) AS text FROM t a, t b ORDER BY text, b.id")
+        query(connection, sql)
     assert query(connection, "SELECT COUNT(*) FROM t") == [(1000,)]

@@ -63,6 +63,8 @@ std::string ChooseSqlWorkload(const Arguments& arguments, RunOptions& options) {
     cluster.engine.max_small_branch_size = cluster.engine.max_time_slice_size = 1;
     cluster.engine.max_unstaged_size = random() % 1000;
     cluster.engine.staged_part_size = 64;
+    if (cluster.engine.max_unstaged_size % 2 == 0)
+      cluster.engine.max_unspilled_size = 2 * cluster.engine.max_unstaged_size;
   }
   const Duration max_offset = std::chrono::milliseconds(arguments.max_clock_offset_ms);
   options.create_workloads = [workload, max_offset](SimulatedCluster* target) {

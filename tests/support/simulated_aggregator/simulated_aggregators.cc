@@ -5,12 +5,14 @@
 namespace twinleaf::aggregator {
 
 SimulatedAggregators::SimulatedAggregators(int aggregator_count, uint32_t partition_count,
-                                           const ServerOptions& options)
+                                           const ServerOptions& options,
+                                           const transaction::EngineOptions& engine)
     : cluster_({.aggregator_count = aggregator_count,
                 .leaf_count = 2,
                 .partition_count = partition_count,
                 .shard_count = 2,
                 .replication = {},
+                .engine = engine,
                 .server = options,
                 .instruments_calls = true}) {
   const Status status = cluster_.WaitUntilHealthy();

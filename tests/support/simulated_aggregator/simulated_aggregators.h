@@ -15,8 +15,9 @@ namespace twinleaf::aggregator {
 class SimulatedAggregators {
  public:
   // The addresses and the secret in `options` are replaced.
-  SimulatedAggregators(int aggregator_count, uint32_t partition_count,
-                       const ServerOptions& options = {});
+  SimulatedAggregators(
+      int aggregator_count, uint32_t partition_count, const ServerOptions& options = {},
+      const transaction::EngineOptions& engine = simulation::ClusterOptions().engine);
 
   // The client must be destroyed before this object.
   std::unique_ptr<TestClient> Connect(int aggregator_index);

@@ -139,7 +139,7 @@ TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
   EXPECT_EQ(
       EncodeToString(Reply{
           .request_id = 1, .timestamp = 2, .has_writes = true, .partitions = {{5, 6, 7, "o"}}}),
-      ParseHex("08 16000000 01 01 02 00 01 00010000 00 00 00 01 050607016f 00 000000"));
+      ParseHex("08 17000000 01 01 02 00 01 00010000 00 00 00 01 050607016f 00 000000 00"));
 }
 
 TEST(MessageEncodingTest, MessageCanLackOrGainTrailingFields) {

@@ -194,6 +194,8 @@ TEST(LargeTransactionTest, IdleTransactionsLeaveRoomForShortOnes) {
   SetMemoryBudget(size_t{8} << 20);
   const absl::Cleanup restore_budget = [] { SetMemoryBudget(kDefaultMemoryBudget); };
   ScriptedCluster cluster;
+  // Otherwise the idle transaction would spill.
+  cluster.GetHost(ScriptedCluster::GetLeafId(0)).disk().SetNearlyFull(true);
   ScriptedClient idle(&cluster);
   ScriptedClient client(&cluster);
   idle.Begin();
@@ -202,7 +204,7 @@ TEST(LargeTransactionTest, IdleTransactionsLeaveRoomForShortOnes) {
     std::string result;
     while (result.empty())
       result = Describe(idle.Run({Put(0, std::to_string(++key), std::string(size, 'x'))}));
-    EXPECT_EQ(result, "error 1197");
+    EXPECT_EQ(result, "error 1114");
   }
   EXPECT_EQ(Describe(client.Run({Put(0, "large", std::string(2 << 20, 'x'))})), "error 1041");
   EXPECT_EQ(Describe(client.Run({Put(0, "a", "1")})), "");

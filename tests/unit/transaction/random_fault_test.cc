@@ -149,9 +149,9 @@ uint64_t GetSetting(const char* variable, uint64_t default_value) {
   return value == nullptr ? default_value : std::stoul(value);
 }
 
-void CheckSeeds(absl::FunctionRef<Status(uint64_t)> run_seed) {
+void CheckSeeds(absl::FunctionRef<Status(uint64_t)> run_seed, uint64_t default_seed_count = 30) {
   const uint64_t first_seed = GetSetting("TWINLEAF_FIRST_SEED", 1);
-  const uint64_t seed_count = GetSetting("TWINLEAF_SEED_COUNT", 30);
+  const uint64_t seed_count = GetSetting("TWINLEAF_SEED_COUNT", default_seed_count);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     const Status status = run_seed(seed);
     EXPECT_TRUE(status.ok()) << "seed " << seed << ": " << status;
@@ -160,6 +160,15 @@ void CheckSeeds(absl::FunctionRef<Status(uint64_t)> run_seed) {
 
 TEST(RandomFaultTest, HistoriesAreCorrect) {
   CheckSeeds([](uint64_t seed) { return RunSeed(seed); });
+}
+
+TEST(RandomFaultTest, HistoriesOfSpilledTransactionsAreCorrect) {
+  CheckSeeds(
+      [](uint64_t seed) {
+        return RunSeed(seed, {.max_unspilled_size = seed % 5 * 100},
+                       /*logs_before_images=*/seed % 7 == 0);
+      },
+      /*default_seed_count=*/12);
 }
 
 TEST(RandomFaultTest, BeforeImagesAreThePrecedingValues) {

@@ -364,12 +364,13 @@ TEST(StatementLimitTest, QueueThatStaysFullRefusesFurtherWaiters) {
   EXPECT_EQ(Describe(clients[3].Wait(additions[3])), "hot=4");
 }
 
-TEST(StatementLimitTest, OversizedTransactionIsRefused) {
+TEST(StatementLimitTest, OversizedTransactionIsRefusedIfItCannotSpill) {
   ScriptedCluster cluster(1, {.max_branch_size = 1000, .max_branch_key_count = 2});
   ScriptedClient client(&cluster);
   EXPECT_EQ(Describe(client.Run({Put(0, "a", std::string(2000, 'x'))})), "error 1197");
+  cluster.GetHost(ScriptedCluster::GetLeafId(0)).disk().SetNearlyFull(true);
   EXPECT_EQ(Describe(client.Run({Put(0, "a", "5"), Put(0, "b", ""), Put(0, "c", "")})),
-            "error 1197");
+            "error 1114");
   EXPECT_EQ(Describe(client.Run({Add(0, "a", 1)})), "a=1");
 }
 

@@ -121,7 +121,8 @@ void BranchFinalizer::LogOutcomeAndEnd(Branch& branch) {
   if (branch.is_prepared()) {
     AppendFinalRecord(*shard_, branch);
   } else if (branch.is_staged && partition.is_writable()) {
-    AppendStagingAbortRecord(partition, branch.id, branch.staged_part_count);
+    AppendStagingAbortRecord(partition, branch.id, branch.staged_part_count,
+                             branch.spilled_runs != nullptr);
   }
   shard_->branches.EndBranch(branch);
 }

@@ -89,7 +89,8 @@ void PutPreparedState(const Branch& branch, std::string* metadata) {
 
 void DeletePreparedState(const Branch& branch, std::string* metadata) {
   if (branch.is_staged) {
-    metadata->append(StagedCommitter::EncodeRemoval(branch.id, branch.staged_part_count));
+    metadata->append(StagedCommitter::EncodeRemoval(branch.id, branch.staged_part_count,
+                                                    branch.spilled_runs != nullptr));
   }
   DeleteMetadata(MetadataKey(MetadataKind::kPrepared, branch.id), metadata);
   if (branch.vote != Vote::kRevocable) {
@@ -156,8 +157,11 @@ Lsn AppendCommitRecord(ShardState& shard, Branch& branch, std::string_view outpu
   PutMetadata(MetadataKey(MetadataKind::kOutcome, branch.id),
               OutcomeValue{timestamp, partition.id(), {}, output}, &metadata);
   if (branch.is_staged) [[unlikely]] {
-    PutMetadata(MetadataKey(MetadataKind::kStaged, branch.id),
-                StagedValue{branch.staged_part_count, /*is_committed=*/true}, &metadata);
+    const MetadataKey key(MetadataKind::kStaged, branch.id);
+    std::optional<StagedValue> staged = FindMetadata<StagedValue>(partition.metadata(), key);
+    TL_CHECK(staged && staged->part_count == branch.staged_part_count);
+    staged->is_committed = true;
+    PutMetadata(key, *staged, &metadata);
     const Lsn lsn = AppendPreparedState(shard, RecordType::kStagedCommit, branch, timestamp,
                                         std::move(metadata));
     branch.write_set->lsn = lsn;
@@ -217,8 +221,9 @@ void AppendFinalRecord(ShardState& shard, const Branch& branch) {
              Urgency::kLazy);
 }
 
-void AppendStagingAbortRecord(Partition& partition, TransactionId id, uint64_t part_count) {
-  AppendAbortRecord(partition, id, StagedCommitter::EncodeRemoval(id, part_count));
+void AppendStagingAbortRecord(Partition& partition, TransactionId id, uint64_t part_count,
+                              bool has_runs) {
+  AppendAbortRecord(partition, id, StagedCommitter::EncodeRemoval(id, part_count, has_runs));
 }
 
 Lsn AppendLeadershipBarrier(Partition& partition, TransactionId id) {

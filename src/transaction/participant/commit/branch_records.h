@@ -24,7 +24,8 @@ Lsn AppendVoteRecord(const Branch& branch);
 void AppendFinalRecord(ShardState& shard, const Branch& branch);
 
 // Deletes the `part_count` staged parts of a transaction that has not prepared.
-void AppendStagingAbortRecord(Partition& partition, TransactionId id, uint64_t part_count);
+void AppendStagingAbortRecord(Partition& partition, TransactionId id, uint64_t part_count,
+                              bool has_runs);
 
 // Appends a record that commits only if no successor has started. The lease does not show that to
 // a leaf: a successor skips the wait once the aggregators know it, and may hold the branch.

@@ -41,13 +41,13 @@ bool RecoverBranch(ShardState& shard, const std::shared_ptr<Partition>& partitio
                    const PreparedValue& value) {
   if (value.timestamp <= partition->limits().closed_timestamp()) return false;
   const storage::Metadata& metadata = partition->metadata();
-  const uint64_t part_count =
+  const StagedValue staged =
       FindMetadata<StagedValue>(metadata, MetadataKey(MetadataKind::kStaged, id))
-          .value_or(StagedValue())
-          .part_count;
+          .value_or(StagedValue());
+  const uint64_t part_count = staged.part_count;
   const auto write_set = part_count == 0
                              ? std::make_shared<WriteSet>(id, std::string(value.batch))
-                             : StagedCommitter::RecoverWrites(shard, *partition, id, part_count);
+                             : StagedCommitter::RecoverWrites(shard, *partition, id, staged);
   if (write_set == nullptr) return false;
   write_set->Initialize(WriteSet::State::kPrepared, value.timestamp);
   write_set->increments =
@@ -70,6 +70,10 @@ bool RecoverBranch(ShardState& shard, const std::shared_ptr<Partition>& partitio
   partition->escrow().RestoreIncrements(branch.escrow, write_set->increments);
   shard.branches.AddMemory(branch, write_set->batch().size());
   partition->versions().AddWriteSet(write_set);
+  if (staged.has_runs) {
+    branch.spilled_runs = write_set->spilled_runs;
+    partition->locks().RemoveSpilledLocks(branch, /*includes_ranges=*/false);
+  }
   RestoreLocks(branch, value);
   return true;
 }
@@ -81,10 +85,10 @@ bool RecoverBranches(ShardState& shard, BranchFinalizer& finalizer,
   // Far more than the largest branch has. A malformed count must not size an allocation.
   constexpr uint64_t kMaxPartCount = uint64_t{1} << 22;
   bool is_readable = true;
-  VisitMetadata<TransactionId, StagedValue>(partition->metadata(), MetadataKind::kStaged,
-                                            [&](TransactionId, const StagedValue& staged) {
-                                              is_readable &= staged.part_count <= kMaxPartCount;
-                                            });
+  VisitMetadata<TransactionId, StagedValue>(
+      partition->metadata(), MetadataKind::kStaged, [&](TransactionId, const StagedValue& staged) {
+        is_readable &= staged.has_runs || staged.part_count <= kMaxPartCount;
+      });
   VisitMetadata<TransactionId, PreparedValue>(
       partition->metadata(), MetadataKind::kPrepared,
       [&](TransactionId id, const PreparedValue& value) {
@@ -96,7 +100,8 @@ bool RecoverBranches(ShardState& shard, BranchFinalizer& finalizer,
         if (!is_readable) return;
         const BranchPointer branch = shard.branches.FindBranch(id, partition->id());
         if (branch == nullptr) {
-          if (partition->is_writable()) AppendStagingAbortRecord(*partition, id, staged.part_count);
+          if (partition->is_writable())
+            AppendStagingAbortRecord(*partition, id, staged.part_count, staged.has_runs);
         } else if (staged.is_committed) {
           finalizer.CommitPrepared(branch, branch->prepare_timestamp);
           // If it stayed prepared, its coordinator could withdraw the vote of a committed

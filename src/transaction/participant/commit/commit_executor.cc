@@ -243,12 +243,11 @@ bool CommitExecutor::CheckClaimedBranch(const Operation& operation, const Branch
 }
 
 Status CommitExecutor::StageBranch(const BranchPointer& branch) {
-  if (branch->writes == nullptr || branch->writes->empty() ||
-      staged_committer_->StageBranch(*branch)) {
+  if (branch->writes == nullptr || (branch->writes->empty() && branch->spilled_runs == nullptr))
     return OkStatus();
-  }
-  finalizer_->AbortBranch(branch);
-  return MakeLostBranchError(branch->partition->id());
+  Status status = staged_committer_->StageBranch(*branch);
+  if (!status.ok()) finalizer_->AbortBranch(branch);
+  return status;
 }
 
 Lsn CommitExecutor::CommitBranch(Branch& branch, std::string_view output) {

@@ -3,10 +3,12 @@
 #include <chrono>
 #include <utility>
 
-#include "access/sorted_run.h"
 #include "base/errors.h"
+#include "base/errors_spill.h"
 #include "base/node_memory.h"
 #include "transaction/log/metadata.h"
+#include "transaction/participant/spill/branch_spiller.h"
+#include "transaction/participant/spill/staged_runs.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -17,22 +19,105 @@ using namespace std::chrono_literals;
 // Applying a mutation costs about as much as this many bytes of its value.
 constexpr size_t kMutationCost = 512;
 constexpr Duration kBacklogPollPeriod = 10ms;
-// No load has this id, so its key range is free.
-constexpr access::LoadId kStagingLoadId = 0;
 
 std::string MakePartKey(TransactionId id, uint64_t part_index) {
-  std::string key = access::GetLoadRange(kStagingLoadId).begin;
-  ByteWriter writer(&key);
-  Encode(id, writer);
-  writer.WriteVarint(part_index);
+  std::string key = MakeStagingPrefix(id);
+  ByteWriter(&key).WriteVarint(part_index);
   return key;
+}
+
+// Only another copy of the partition can continue.
+void ReportUnreadableWrites(const ShardState& shard, Partition& partition, const Status& status) {
+  partition.ReportReadError(status).IgnoreError();
+  if (!HasErrorCode(status, errors::kCorruption)) shard.environment.runtime->Terminate(status);
+}
+
+// Fills the caches, so that AppendBeforeImage() does not wait for the disk.
+void LoadBeforeImages(const ShardState& shard, PartitionId partition, std::string_view batch) {
+  std::vector<std::string_view> keys;
+  storage::VisitMutations(batch, [&](const Mutation& mutation) {
+    if (shard.change_log.NeedsBeforeImage(mutation.key)) keys.push_back(mutation.key);
+  });
+  io::RunOnWorker(*shard.environment.workers, [&, rows = shard.store->CreateSnapshot()] {
+    std::string value;
+    for (const std::string_view key : keys)
+      rows->Get(partition, key, storage::ReadMode::kBlocking, &value).IgnoreError();
+  });
 }
 
 }  // namespace
 
-bool StagedCommitter::StageBranch(Branch& branch) {
+Status StagedCommitter::StageBranch(Branch& branch) {
   // A fence that starts a change log from now on waits for the branch.
   branch.is_staged = true;
+  if (branch.spilled_runs != nullptr) return StageRuns(branch);
+  return StageBatch(branch) ? OkStatus() : MakeLostBranchError(branch.partition->id());
+}
+
+Status StagedCommitter::StageRuns(Branch& branch) {
+  const PartitionId partition_id = branch.partition->id();
+  TL_RETURN_IF_ERROR(CompleteRuns(branch));
+  uint64_t byte_count = 0;
+  for (const SpilledRun& run : branch.spilled_runs->GetRuns(RunKind::kWrites))
+    byte_count += run.byte_count;
+
+  RunStager stager(branch.spilled_runs, branch.id, shard_.options.staged_part_size);
+  StagedValue staged{.has_runs = true};
+  while (!stager.is_complete()) {
+    // After the commit, the rows need as much space again.
+    if (shard_.store->IsDiskNearlyFull() || shard_.store->GetFreeDiskSize() < byte_count) {
+      return MakeError(
+          errors::kTemporarySpaceFull,
+          "The leaf of partition {} has no disk space to commit {} bytes of the transaction",
+          partition_id, byte_count);
+    }
+    std::string record;
+    Status status;
+    io::RunOnWorker(*shard_.environment.compute_workers,
+                    [&] { status = stager.EncodePart(&record); });
+    TL_RETURN_IF_ERROR(status);
+    if (branch.is_decided()) return MakeLostBranchError(partition_id);
+    branch.staged_part_count = ++staged.part_count;
+    if (stager.is_complete()) staged.run_bounds = stager.ListBounds();
+    PutMetadata(MetadataKey(MetadataKind::kStaged, branch.id), staged, &record);
+    if (!AppendStagedPart(branch, staged.part_count - 1, record))
+      return MakeLostBranchError(partition_id);
+  }
+  branch.writes = nullptr;
+  branch.staged_set = std::make_shared<WriteSet>(branch.id, "");
+  branch.staged_set->spilled_runs = branch.spilled_runs =
+      OpenStagedRuns(*shard_.store, partition_id, branch.id, staged);
+  return OkStatus();
+}
+
+Status StagedCommitter::CompleteRuns(Branch& branch) {
+  const ChangeLogs change_logs = branch.partition->schema_versions().change_logs();
+  TL_RETURN_IF_ERROR(SpillBranch(shard_, branch));
+  if (change_logs.empty()) return OkStatus();
+  for (SpilledWriteReader reader(branch.spilled_runs, shard_.options.staged_part_size);;) {
+    StatusOr<std::string> batch;
+    io::RunOnWorker(*shard_.environment.compute_workers, [&] { batch = reader.ReadBatch(); });
+    TL_RETURN_IF_ERROR(batch.status());
+    if (branch.is_decided()) return MakeLostBranchError(branch.partition->id());
+    if (batch->empty()) return SpillBranch(shard_, branch);
+    storage::VisitMutations(change_logs.EncodeEntries(*batch), [&](const Mutation& entry) {
+      branch.Write(entry.key, entry.value, /*call_number=*/0);
+      shard_.branches.AddMemory(branch, entry.key.size());
+    });
+    if (ShouldSpillBranch(shard_, branch, 0)) TL_RETURN_IF_ERROR(SpillBranch(shard_, branch));
+  }
+}
+
+bool StagedCommitter::AppendStagedPart(Branch& branch, uint64_t part_index,
+                                       std::string_view mutations) {
+  return AppendPart(branch, {.type = RecordType::kStagedPart,
+                             .transaction = branch.id,
+                             .part_index = part_index,
+                             .internal_mutations = mutations}) &&
+         !branch.is_decided() && !branch.partition->pipeline().IsStalled();
+}
+
+bool StagedCommitter::StageBatch(Branch& branch) {
   branch.DiscardUndoLog(shard_.long_work);
   MemoryReservation copy_memory;
   copy_memory.ForceResize(branch.size);
@@ -60,47 +145,60 @@ bool StagedCommitter::StageBranch(Branch& branch) {
     AppendMutation(Mutation{Mutation::Kind::kPut, MakePartKey(branch.id, i),
                             batch.substr(i * part_size, part_size)},
                    &record);
-    if (!AppendPart(branch, {.type = RecordType::kStagedPart,
-                             .transaction = branch.id,
-                             .part_index = i,
-                             .internal_mutations = record}) ||
-        branch.is_decided() || branch.partition->pipeline().IsStalled())
-      return false;
+    if (!AppendStagedPart(branch, i, record)) return false;
   }
   return true;
 }
 
 bool StagedCommitter::ApplyWrites(Branch& branch) {
-  const size_t part_size = shard_.options.staged_part_size;
   branch.partition->versions().StartApplying(*branch.write_set);
-  std::string record;
-  std::string before_images;
-  size_t cost = 0;
-  const auto flush_part = [&] {
-    const bool is_applied = record.empty() || ApplyPart(branch, record, before_images);
-    record.clear();
-    before_images.clear();
-    cost = 0;
-    return is_applied;
-  };
+  PendingPart part;
+  if (branch.spilled_runs != nullptr && !ApplyRuns(branch, part)) return false;
   for (const auto& [key, value] : branch.write_set->index()) {
     const Mutation mutation{value ? Mutation::Kind::kPut : Mutation::Kind::kDelete, key,
                             value.value_or("")};
-    // ChangeDecoder relies on the order of the keys.
-    const bool is_large = mutation.value.size() > part_size;
-    if ((is_large && !flush_part()) || !branch.partition->is_writable()) return false;
-    if (shard_.change_log.NeedsBeforeImage(key)) {
-      AppendBeforeImage(*shard_.store, branch, key, shard_.field_codec, &before_images);
-    }
-    if (is_large) {
-      if (!ApplyLargeValue(branch, mutation, std::exchange(before_images, {}))) return false;
-      continue;
-    }
-    AppendMutation(mutation, &record);
-    cost += kMutationCost + mutation.value.size();
-    if (cost + before_images.size() >= part_size && !flush_part()) return false;
+    if (!ApplyMutation(branch, mutation, part)) return false;
   }
-  return flush_part();
+  return FlushPart(branch, part);
+}
+
+bool StagedCommitter::ApplyRuns(Branch& branch, PendingPart& part) {
+  Partition& partition = *branch.partition;
+  for (SpilledWriteReader reader(branch.spilled_runs, shard_.options.staged_part_size / 4);;) {
+    StatusOr<std::string> batch;
+    io::RunOnWorker(*shard_.environment.workers, [&] { batch = reader.ReadBatch(); });
+    if (!partition.is_writable()) return false;
+    if (!batch.ok()) {
+      ReportUnreadableWrites(shard_, partition, batch.status());
+      return false;
+    }
+    if (batch->empty()) return true;
+    if (shard_.change_log.has_before_images()) LoadBeforeImages(shard_, partition.id(), *batch);
+    bool is_applied = true;
+    storage::VisitMutations(*batch, [&](const Mutation& mutation) {
+      is_applied = is_applied && ApplyMutation(branch, mutation, part);
+    });
+    if (!is_applied) return false;
+  }
+}
+
+bool StagedCommitter::ApplyMutation(Branch& branch, const Mutation& mutation, PendingPart& part) {
+  const size_t part_size = shard_.options.staged_part_size;
+  // ChangeDecoder relies on the order of the keys.
+  const bool is_large = mutation.value.size() > part_size;
+  if ((is_large && !FlushPart(branch, part)) || !branch.partition->is_writable()) return false;
+  if (shard_.change_log.NeedsBeforeImage(mutation.key)) {
+    AppendBeforeImage(*shard_.store, branch, mutation.key, shard_.field_codec, &part.before_images);
+  }
+  if (is_large) return ApplyLargeValue(branch, mutation, std::exchange(part.before_images, {}));
+  AppendMutation(mutation, &part.rows);
+  part.cost += kMutationCost + mutation.value.size();
+  return part.cost + part.before_images.size() < part_size || FlushPart(branch, part);
+}
+
+bool StagedCommitter::FlushPart(Branch& branch, PendingPart& part) {
+  const PendingPart flushed = std::exchange(part, {});
+  return flushed.rows.empty() || ApplyPart(branch, flushed.rows, flushed.before_images);
 }
 
 bool StagedCommitter::ApplyLargeValue(Branch& branch, const Mutation& put,
@@ -153,7 +251,14 @@ bool StagedCommitter::AppendPart(Branch& branch, const Record& part) {
 }
 
 std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(ShardState& shard, Partition& partition,
-                                                         TransactionId id, uint64_t part_count) {
+                                                         TransactionId id,
+                                                         const StagedValue& staged) {
+  if (staged.has_runs) {
+    auto write_set = std::make_shared<WriteSet>(id, "");
+    write_set->spilled_runs = OpenStagedRuns(*shard.store, partition.id(), id, staged);
+    return write_set;
+  }
+  const uint64_t part_count = staged.part_count;
   std::string batch;
   std::string part;
   for (uint64_t i = 0; i < part_count; ++i) {
@@ -163,10 +268,7 @@ std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(ShardState& shard, Part
       const Status status = exists.ok() ? MakeError(errors::kCorruption,
                                                     "part {} of a staged transaction is missing", i)
                                         : exists.status();
-      partition.ReportReadError(status).IgnoreError();
-      if (!HasErrorCode(status, errors::kCorruption)) {
-        shard.environment.runtime->Terminate(status);
-      }
+      ReportUnreadableWrites(shard, partition, status);
       return nullptr;
     }
     if (i == 0) batch.reserve(part_count * part.size());
@@ -177,9 +279,14 @@ std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(ShardState& shard, Part
   return write_set;
 }
 
-std::string StagedCommitter::EncodeRemoval(TransactionId id, uint64_t part_count) {
+std::string StagedCommitter::EncodeRemoval(TransactionId id, uint64_t part_count, bool has_runs) {
   std::string batch;
   DeleteMetadata(MetadataKey(MetadataKind::kStaged, id), &batch);
+  if (has_runs) {
+    const KeyRange rows = MakePrefixRange(MakeStagingPrefix(id));
+    AppendMutation(Mutation{Mutation::Kind::kDeleteRange, rows.begin, rows.end}, &batch);
+    return batch;
+  }
   for (uint64_t i = 0; i < part_count; ++i) {
     AppendMutation(Mutation{Mutation::Kind::kDelete, MakePartKey(id, i)}, &batch);
   }

@@ -20,9 +20,9 @@ class StagedCommitter {
  public:
   explicit StagedCommitter(ShardState* shard) : shard_(*shard) {}
 
-  // Moves the writes of `branch` into its `staged_set`, and logs them. Returns false if the branch
+  // Moves the writes of `branch` into its `staged_set`, and logs them. Fails if the branch
   // is decided or its partition is unavailable meanwhile. Must be called on a fiber.
-  bool StageBranch(Branch& branch);
+  Status StageBranch(Branch& branch);
 
   // Logs the rows of the committed `branch`. Returns false if the partition has stopped taking
   // records. Must be called on a fiber.
@@ -30,12 +30,30 @@ class StagedCommitter {
 
   // Reads the staged writes of `id`, which blocks the loop. Reports damage, and then returns null.
   static std::shared_ptr<WriteSet> RecoverWrites(ShardState& shard, Partition& partition,
-                                                 TransactionId id, uint64_t part_count);
+                                                 TransactionId id, const StagedValue& staged);
 
   // Returns a batch that deletes what has been staged for `id`.
-  static std::string EncodeRemoval(TransactionId id, uint64_t part_count);
+  static std::string EncodeRemoval(TransactionId id, uint64_t part_count, bool has_runs);
 
  private:
+  // The rows of the next RecordType::kAppliedPart.
+  struct PendingPart {
+    std::string rows;
+    std::string before_images;
+    size_t cost = 0;
+  };
+
+  bool StageBatch(Branch& branch);
+  // For a branch that has spilled. It also stages the spilled locks.
+  Status StageRuns(Branch& branch);
+  // Spills the buffered writes, and the entries of the change logs for all writes.
+  Status CompleteRuns(Branch& branch);
+  bool AppendStagedPart(Branch& branch, uint64_t part_index, std::string_view mutations);
+
+  bool ApplyRuns(Branch& branch, PendingPart& part);
+  bool ApplyMutation(Branch& branch, const storage::Mutation& mutation, PendingPart& part);
+  bool FlushPart(Branch& branch, PendingPart& part);
+
   // Appends `part` and waits for its commit, after the parts that other branches have waiting.
   // Returns false, without a record, if the state of `branch` has changed or its partition is not
   // writable.

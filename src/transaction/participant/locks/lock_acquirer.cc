@@ -9,6 +9,7 @@
 #include "access/retry_reason.h"
 #include "base/errors.h"
 #include "transaction/participant/locks/deadlock_detector.h"
+#include "transaction/participant/spill/spilled_runs.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
@@ -67,10 +68,12 @@ Status LockAcquirer::AcquireKey(std::string_view key, LockMode mode, LockWait wa
   // With a short timeout, a waiter would never reach the head of a busy queue.
   const bool has_priority = wait == LockWait::kWait &&
                             (MayHoldLocks() || GetWaitTimeout() < access::kMinDeadlockCheckedWait);
-  Status status = Acquire(wait, [&] {
-    return AcquireEarlyReleasedLock(key, mode) ||
-           locks_.Acquire(branch_, key, mode, LockWait::kWait, has_priority);
-  });
+  Status status =
+      Acquire([&] { return MakeKeyRange(key); }, mode, wait,
+              [&] {
+                return AcquireEarlyReleasedLock(key, mode) ||
+                       locks_.Acquire(branch_, key, mode, LockWait::kWait, has_priority);
+              });
   if (branch_.held_locks.size() <= held_count) return status;
   const Lock& lock = *branch_.held_locks.back();
   if (lock.mode == LockMode::kExclusive && lock.holders.size() > 1) {
@@ -84,12 +87,14 @@ Status LockAcquirer::AcquireRange(const KeyRange& range, LockMode mode, LockWait
                                   std::optional<size_t>* held_index) {
   const size_t held_count = branch_.held_ranges.size();
   size_t claim_count = 0;
-  TL_RETURN_IF_ERROR(Acquire(wait, [&] {
-    const size_t previous_count = locks_.CountRangeClaims();
-    const bool is_granted = locks_.AcquireRange(branch_, range, mode, held_index);
-    claim_count = std::max(locks_.CountRangeClaims(), previous_count) - previous_count;
-    return is_granted;
-  }));
+  TL_RETURN_IF_ERROR(
+      Acquire([&] { return range; }, mode, wait,
+              [&] {
+                const size_t previous_count = locks_.CountRangeClaims();
+                const bool is_granted = locks_.AcquireRange(branch_, range, mode, held_index);
+                claim_count = std::max(locks_.CountRangeClaims(), previous_count) - previous_count;
+                return is_granted;
+              }));
   const bool is_new = branch_.held_ranges.size() != held_count;
   size_t size = is_new ? 2 * (range.begin.size() + range.end.size()) + kRangeLockOverhead : 0;
   if (claim_count > 1) size += (claim_count - 1) * kOverlappingClaimSize;
@@ -127,11 +132,50 @@ bool LockAcquirer::AcquireEarlyReleasedLock(std::string_view key, LockMode mode)
   return is_acquired;
 }
 
-Status LockAcquirer::Acquire(LockWait wait, absl::FunctionRef<bool()> try_acquire) {
+StatusOr<LockOwner*> LockAcquirer::FindSpilledBlocker(const KeyRange& range, LockMode mode) {
+  for (size_t i = 0; i < locks_.spilled_owners().size();) {
+    auto* const owner = static_cast<Branch*>(locks_.spilled_owners()[i++]);
+    if (owner == &branch_) continue;
+    const std::shared_ptr<const SpilledRuns> runs = owner->spilled_runs;
+    StatusOr<bool> has_conflict = false;
+    shard_.store->RunNonBlockingRead(
+        [&] { has_conflict = runs->HasConflictingLock(range, mode, spill::IoMode::kNonBlocking); });
+    if (HasErrorCode(has_conflict.status(), errors::kCacheMiss)) {
+      const uint64_t version = locks_.spill_version();
+      io::RunOnWorker(*shard_.environment.workers, [&] {
+        has_conflict = runs->HasConflictingLock(range, mode, spill::IoMode::kBlocking);
+      });
+      TL_RETURN_IF_ERROR(branch_.interruption);
+      if (version != locks_.spill_version()) {
+        i = 0;
+        continue;
+      }
+    }
+    if (!has_conflict.ok()) return branch_.partition->ReportReadError(has_conflict.status());
+    if (*has_conflict) return owner;
+  }
+  return nullptr;
+}
+
+Status LockAcquirer::Acquire(absl::FunctionRef<KeyRange()> get_range, LockMode mode, LockWait wait,
+                             absl::FunctionRef<bool()> try_acquire) {
   Status status;
-  if (!try_acquire()) {
+  const auto make_attempt = [&] {
+    if (locks_.spilled_owners().size() == (branch_.has_spilled_locks ? 1 : 0)) [[likely]] {
+      return try_acquire();
+    }
+    const StatusOr<LockOwner*> blocker = FindSpilledBlocker(get_range(), mode);
+    status = blocker.status();
+    if (!blocker.ok()) return false;
+    if (*blocker == nullptr) return try_acquire();
+    // A blocked request would keep the blocker out of its range.
+    locks_.CancelWait(branch_);
+    LockTable::AwaitOwner(branch_, **blocker);
+    return false;
+  };
+  if (!make_attempt()) {
     const MonotonicTime deadline = GetTime() + GetWaitTimeout();
-    if (!options_.may_wait) status = MakeLockNotAvailableError();
+    if (!options_.may_wait) status.Update(MakeLockNotAvailableError());
     while (status.ok()) {
       const bool has_long_queue = branch_.awaited_lock->is_owner_lock() &&
                                   branch_.awaited_lock->waiter_count > kMaxUnpacedWaiterCount;
@@ -140,7 +184,7 @@ Status LockAcquirer::Acquire(LockWait wait, absl::FunctionRef<bool()> try_acquir
         shard_.long_work.Yield();
         status = branch_.interruption;
       }
-      if (status.ok() && try_acquire()) break;
+      if (status.ok() && make_attempt()) break;
     }
     locks_.CancelWait(branch_);
   }

@@ -41,8 +41,13 @@ class LockAcquirer {
   Duration GetWaitTimeout() const;
 
  private:
-  // Repeats `try_acquire`, a call of the lock table, until it succeeds.
-  Status Acquire(access::LockWait wait, absl::FunctionRef<bool()> try_acquire);
+  // Repeats `try_acquire`, a call of the lock table for the keys of `get_range`, until it succeeds.
+  Status Acquire(absl::FunctionRef<KeyRange()> get_range, access::LockMode mode,
+                 access::LockWait wait, absl::FunctionRef<bool()> try_acquire);
+
+  // Returns a branch whose spilled locks conflict with the request, or null. It can suspend the
+  // fiber, and the result is current when it returns.
+  StatusOr<LockOwner*> FindSpilledBlocker(const KeyRange& range, access::LockMode mode);
   // Waits until the branch has no awaited lock.
   Status WaitForLock(MonotonicTime deadline);
   // The same under kNoWait. It waits only for a holder whose client may have seen it commit.

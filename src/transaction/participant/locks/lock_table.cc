@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "transaction/participant/spill/spilled_runs.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -52,8 +53,6 @@ void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
 bool AreConflicting(LockMode left, LockMode right) {
   return left != right || left == LockMode::kExclusive;
 }
-
-KeyRange MakeKeyRange(std::string_view key) { return {std::string(key), std::string(key) + '\0'}; }
 
 void WakeFirstWaiter(Lock& lock) {
   LockOwner& waiter = lock.waiters.front();
@@ -136,13 +135,13 @@ bool LockTable::AcquireRange(LockOwner& owner, const KeyRange& range, LockMode m
     return false;
   }
   WithdrawRequest(owner);
-  if (!held_index->has_value()) {
-    *held_index = owner.held_ranges.size();
+  if (!held_index->has_value() || **held_index < owner.spilled_range_count) {
+    *held_index = owner.spilled_range_count + owner.held_ranges.size();
     GrantRange(owner, range, mode);
     return true;
   }
   held_ranges_.AddClaim(range, {&owner, mode});
-  KeyRange& held = owner.held_ranges[**held_index].keys;
+  KeyRange& held = owner.held_ranges[**held_index - owner.spilled_range_count].keys;
   if (range.begin < held.begin) {
     held.begin = range.begin;
   } else {
@@ -253,12 +252,31 @@ void LockTable::CancelWait(LockOwner& owner) {
 void LockTable::ReleaseAll(LockOwner& owner) {
   CancelWait(owner);
   ++release_count_;
+  if (std::exchange(owner.has_spilled_locks, false)) [[unlikely]] {
+    std::erase(spilled_owners_, &owner);
+    ++spill_version_;
+  }
   for (const LockedRange& range : owner.held_ranges) {
     held_ranges_.RemoveClaim(range.keys, {&owner, range.mode});
   }
   owner.held_ranges.clear();
   for (Lock* lock : owner.held_locks) Release(*lock, owner);
   owner.held_locks.clear();
+  owner.upgraded_locks.clear();
+  WakeBlockedRequests(owner);
+}
+
+void LockTable::RemoveSpilledLocks(LockOwner& owner, bool includes_ranges) {
+  if (!std::exchange(owner.has_spilled_locks, true)) spilled_owners_.push_back(&owner);
+  ++spill_version_;
+  if (includes_ranges) {
+    owner.spilled_range_count += owner.held_ranges.size();
+    for (const auto& [keys, mode] : std::exchange(owner.held_ranges, {}))
+      held_ranges_.RemoveClaim(keys, {&owner, mode});
+  }
+  for (Lock* lock : std::exchange(owner.held_locks, {})) {
+    lock->waiters.empty() ? Release(*lock, owner) : owner.held_locks.push_back(lock);
+  }
   owner.upgraded_locks.clear();
   WakeBlockedRequests(owner);
 }

@@ -41,13 +41,17 @@ struct LockSavepoint {
 // Holds locks of one LockTable and waits for at most one.
 struct LockOwner
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-  bool HoldsLocks() const { return !held_locks.empty() || !held_ranges.empty(); }
+  bool HoldsLocks() const {
+    return has_spilled_locks || !held_locks.empty() || !held_ranges.empty();
+  }
   LockSavepoint CreateLockSavepoint() const {
     return {held_locks.size(), held_ranges.size(), upgraded_locks.size()};
   }
 
   absl::InlinedVector<Lock*, 2> held_locks;
   std::vector<LockedRange> held_ranges;
+  size_t spilled_range_count = 0;  // The index of a range includes those that have left the list.
+  bool has_spilled_locks = false;
   std::vector<Lock*> upgraded_locks;  // Those of `held_locks` that it first held as kShared.
   std::unique_ptr<BlockedRequest> blocked_request;
   // What a blocked request waits for if this owner is in its way. It is never granted: its waiters
@@ -139,6 +143,15 @@ class LockTable {
   // have undone its later writes.
   void RollBackLocks(LockOwner& owner, const LockSavepoint& savepoint);
 
+  // Removes the key locks of `owner` that have no waiter, and with `includes_ranges` its ranges.
+  // The owner keeps them on disk, and is among spilled_owners() until ReleaseAll().
+  void RemoveSpilledLocks(LockOwner& owner, bool includes_ranges);
+
+  // The table does not know these owners' conflicts, so a request must check them first.
+  const std::vector<LockOwner*>& spilled_owners() const { return spilled_owners_; }
+  // Changes whenever such a check becomes outdated.
+  uint64_t spill_version() const { return spill_version_; }
+
   // Returns null if nobody holds `key`.
   Lock* FindLock(std::string_view key) const;
 
@@ -170,6 +183,8 @@ class LockTable {
   absl::btree_map<std::string_view, std::unique_ptr<Lock>> locks_;
   RangeMap held_ranges_;
   RangeMap blocked_ranges_;
+  std::vector<LockOwner*> spilled_owners_;
+  uint64_t spill_version_ = 0;
   uint64_t blocked_request_count_ = 0;
   uint64_t release_count_ = 0;
   Lsn early_release_lsn_ = 0;

@@ -29,6 +29,8 @@ class ChangeLogs {
   }
   std::string EncodeEntries(std::string_view batch) const;
 
+  bool empty() const { return logs_.empty(); }
+
  private:
   struct Log {
     std::string key_prefix;

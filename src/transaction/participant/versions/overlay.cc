@@ -57,7 +57,9 @@ void Overlay::Add(WriteSet* write_set, bool may_precede_reader) {
     version.value = GetValue(mutation);
     versions_.insert({mutation.key, version});
   };
-  if (write_set->index().empty()) {
+  if (write_set->spilled_runs != nullptr) {
+    spilled_sets_.push_back(version);
+  } else if (write_set->index().empty()) {
     storage::VisitMutations(write_set->batch(), add);
   } else {
     indexed_sets_.push_back(version);
@@ -66,8 +68,8 @@ void Overlay::Add(WriteSet* write_set, bool may_precede_reader) {
   storage::VisitMutations(write_set->increments, add);
 }
 
-Overlay::Versions Overlay::CollectVersions(std::string_view key) const {
-  std::vector<Version> versions;
+Overlay::Versions Overlay::CollectVersions(std::string_view key,
+                                           std::vector<Version> versions) const {
   for (auto [entry, end] = versions_.equal_range(key); entry != end; ++entry)
     versions.push_back(entry->second);
   for (const Version& set : indexed_sets_) {
@@ -89,10 +91,12 @@ void Overlay::Remove(const WriteSet* write_set) {
     while (entry->second.write_set != write_set) ++entry;
     versions_.erase(entry);
   };
-  if (write_set->index().empty()) {
+  const bool is_spilled = write_set->spilled_runs != nullptr;
+  if (!is_spilled && write_set->index().empty()) {
     storage::VisitMutations(write_set->batch(), remove);
   } else {
-    std::erase_if(indexed_sets_, [&](const Version& set) { return set.write_set == write_set; });
+    std::erase_if(is_spilled ? spilled_sets_ : indexed_sets_,
+                  [&](const Version& set) { return set.write_set == write_set; });
   }
   storage::VisitMutations(write_set->increments, remove);
 }

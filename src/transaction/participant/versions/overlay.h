@@ -20,8 +20,12 @@
 
 namespace twinleaf::transaction {
 
+class SpilledRuns;
+
 // The writes of an open transaction in one partition. An empty value is a deletion.
-using WriteBuffer = absl::btree_map<std::string, std::optional<std::string>, std::less<>>;
+struct WriteBuffer : absl::btree_map<std::string, std::optional<std::string>, std::less<>> {
+  std::shared_ptr<const SpilledRuns> spilled_runs;  // The earlier writes, if there are any.
+};
 
 // The writes of one transaction in one partition, from their log record until the row store has
 // them. Scan loops and workers read `batch`, the state and the timestamp; only the shard writes.
@@ -73,6 +77,8 @@ class WriteSet {
   // The result of EncodeIncrements(), and what applies it. Set before the set is published.
   std::string increments;
   access::FieldCodec field_codec;
+  // If set, it has the writes instead of the batch. Set before the set is published.
+  std::shared_ptr<const SpilledRuns> spilled_runs;
   // In the list of the partition.
   std::list<std::shared_ptr<WriteSet>>::iterator position;
 
@@ -105,12 +111,15 @@ class Overlay {
   const Versions& versions() const { return versions_; }
   // A version without a value for each set with an index. versions() has only their increments.
   const std::vector<Version>& indexed_sets() const { return indexed_sets_; }
-  // Returns the versions of `key` from both of these.
-  Versions CollectVersions(std::string_view key) const;
+  // The same for each set with spilled runs.
+  const std::vector<Version>& spilled_sets() const { return spilled_sets_; }
+  // Returns the versions of `key` in memory, and `versions`, which the caller has read from disk.
+  Versions CollectVersions(std::string_view key, std::vector<Version> versions = {}) const;
 
  private:
   Versions versions_;
   std::vector<Version> indexed_sets_;
+  std::vector<Version> spilled_sets_;
   uint32_t next_sequence_number_ = 0;
 };
 

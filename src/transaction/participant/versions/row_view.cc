@@ -3,13 +3,20 @@
 #include <algorithm>
 #include <iterator>
 #include <utility>
+#include <vector>
 
 #include "access/retry_reason.h"
 #include "base/errors.h"
 #include "transaction/participant/escrow/increments.h"
+#include "transaction/participant/spill/spilled_runs.h"
 
 namespace twinleaf::transaction {
 namespace {
+
+spill::IoMode GetIoMode(storage::ReadMode mode) {
+  return mode == storage::ReadMode::kBlocking ? spill::IoMode::kBlocking
+                                              : spill::IoMode::kNonBlocking;
+}
 
 // Returns the key of `map` that follows `previous` in `direction`, or the first one in `range` if
 // `previous` is empty. Returns nothing if that key is outside `range`.
@@ -39,8 +46,21 @@ class RowView::MergingCursor final : public BatchCursor {
       : view_(view),
         direction_(direction),
         rows_(view->sources_.rows->Scan(view->partition(), range, direction, view->sources_.mode)) {
+    const Sources& sources = view->sources_;
+    if (sources.own_writes != nullptr && sources.own_writes->spilled_runs != nullptr) {
+      AddSpilledSource(*sources.own_writes->spilled_runs, range);
+    }
+    for (const auto& set : sources.overlay->spilled_sets())
+      AddSpilledSource(*set.write_set->spilled_runs, range);
     FindNextOverride(range);
     if (override_key_) range_ = range;
+  }
+
+  // Returns what `runs` has for the key that is being applied.
+  std::string_view GetSpilledVersions(const SpilledRuns& runs) const {
+    const auto source = std::ranges::find(spilled_sources_, &runs, &SpilledSource::runs);
+    return source->has_entry && source->cursor->key() == override_key_ ? source->cursor->value()
+                                                                       : std::string_view();
   }
 
   std::span<const Entry> NextBatch() override {
@@ -72,6 +92,25 @@ class RowView::MergingCursor final : public BatchCursor {
   }
 
  private:
+  struct SpilledSource {
+    const SpilledRuns* runs = nullptr;
+    std::unique_ptr<Cursor> cursor;  // At its first key from `override_key_` on.
+    bool has_entry = false;
+  };
+
+  void AddSpilledSource(const SpilledRuns& runs, const KeyRange& range) {
+    spilled_sources_.push_back(
+        {&runs, runs.ScanWrites(range, direction_, GetIoMode(view_->sources_.mode))});
+    AdvanceSource(spilled_sources_.back());
+  }
+
+  void AdvanceSource(SpilledSource& source) {
+    source.has_entry = source.cursor->Next();
+    if (source.cursor->status().ok()) return;
+    status_.Update(source.cursor->status());
+    view_->NoteStoreError(status_);
+  }
+
   bool Precedes(std::string_view left, std::string_view right) const {
     return direction_ == ScanDirection::kForward ? left < right : left > right;
   }
@@ -87,8 +126,10 @@ class RowView::MergingCursor final : public BatchCursor {
 
   // Consumes `override_key_`, and returns whether it has become `override_entry_`.
   bool ApplyOverride() {
+    // The key must outlive the advance of its source.
+    if (!spilled_sources_.empty()) override_key_ = copied_key_.assign(*override_key_);
     const std::string_view key = *override_key_;
-    const StatusOr<Override> found = view_->FindOverride(key, &override_value_);
+    const StatusOr<Override> found = view_->FindOverride(key, &override_value_, this);
     if (!found.ok()) {
       status_ = found.status();
       return false;
@@ -111,6 +152,12 @@ class RowView::MergingCursor final : public BatchCursor {
     };
     for (const auto& set : sources.overlay->indexed_sets()) consider(set.write_set->index());
     if (sources.own_writes != nullptr) consider(*sources.own_writes);
+    for (SpilledSource& source : spilled_sources_) {
+      if (source.has_entry && source.cursor->key() == previous) AdvanceSource(source);
+      if (source.has_entry && (!override_key_ || Precedes(source.cursor->key(), *override_key_))) {
+        override_key_ = source.cursor->key();
+      }
+    }
   }
 
   RowView* view_;
@@ -123,6 +170,8 @@ class RowView::MergingCursor final : public BatchCursor {
   std::optional<std::string_view> override_key_;
   Entry override_entry_;
   std::string override_value_;
+  std::vector<SpilledSource> spilled_sources_;
+  std::string copied_key_;
 };
 
 StatusOr<bool> RowView::Get(std::string_view key, std::string* value) {
@@ -148,26 +197,77 @@ StatusOr<std::optional<std::string>> RowView::GetCommitted(std::string_view key)
 
 StatusOr<std::optional<access::OwnWrite>> RowView::FindOwnWrite(std::string_view key) {
   if (sources_.own_writes == nullptr) return std::nullopt;
-  const auto entry = sources_.own_writes->find(key);
-  if (entry == sources_.own_writes->end()) return std::nullopt;
+  std::string buffer;
+  TL_ASSIGN_OR_RETURN(const Override own, FindOwnOverride(key, &buffer, nullptr));
+  if (!own.exists) return std::nullopt;
   TL_ASSIGN_OR_RETURN(std::optional<std::string> snapshot_value, GetCommitted(key));
-  return access::OwnWrite{entry->second, std::move(snapshot_value)};
+  return access::OwnWrite{std::optional<std::string>(own.value), std::move(snapshot_value)};
 }
 
 std::unique_ptr<Cursor> RowView::Scan(const KeyRange& range, ScanDirection direction) {
   return std::make_unique<MergingCursor>(this, range, direction);
 }
 
-StatusOr<RowView::Override> RowView::FindOverride(std::string_view key, std::string* buffer) {
+StatusOr<RowView::Override> RowView::FindOverride(std::string_view key, std::string* buffer,
+                                                  const MergingCursor* cursor) {
   if (sources_.own_writes != nullptr) {
-    const auto entry = sources_.own_writes->find(key);
-    if (entry != sources_.own_writes->end()) return Override{true, entry->second};
+    StatusOr<Override> own = FindOwnOverride(key, buffer, cursor);
+    if (!own.ok() || own->exists) return own;
   }
   const Overlay& overlay = *sources_.overlay;
-  std::optional<Overlay::Versions> collected;
-  const Overlay::Versions& versions = overlay.indexed_sets().empty()
-                                          ? overlay.versions()
-                                          : collected.emplace(overlay.CollectVersions(key));
+  if (!overlay.spilled_sets().empty()) [[unlikely]] {
+    return FindOverrideWithSpilledSets(key, buffer, cursor);
+  }
+  if (overlay.indexed_sets().empty()) return ResolveVersions(key, overlay.versions(), buffer);
+  return ResolveVersions(key, overlay.CollectVersions(key), buffer);
+}
+
+StatusOr<RowView::Override> RowView::FindOwnOverride(std::string_view key, std::string* buffer,
+                                                     const MergingCursor* cursor) {
+  const WriteBuffer& writes = *sources_.own_writes;
+  if (const auto entry = writes.find(key); entry != writes.end())
+    return Override{true, entry->second};
+  if (writes.spilled_runs == nullptr) return Override();
+  return FindSpilledWrite(*writes.spilled_runs, key, buffer, cursor);
+}
+
+StatusOr<RowView::Override> RowView::FindOverrideWithSpilledSets(std::string_view key,
+                                                                 std::string* buffer,
+                                                                 const MergingCursor* cursor) {
+  const std::vector<Overlay::Version>& sets = sources_.overlay->spilled_sets();
+  absl::InlinedVector<std::string, 1> values(sets.size());
+  std::vector<Overlay::Version> versions;
+  for (size_t i = 0; i < sets.size(); ++i) {
+    TL_ASSIGN_OR_RETURN(const Override found, FindSpilledWrite(*sets[i].write_set->spilled_runs,
+                                                               key, &values[i], cursor));
+    if (found.exists) versions.emplace_back(sets[i]).value = found.value;
+  }
+  TL_ASSIGN_OR_RETURN(
+      Override result,
+      ResolveVersions(key, sources_.overlay->CollectVersions(key, std::move(versions)), buffer));
+  if (result.value) result.value = buffer->assign(*result.value);
+  return result;
+}
+
+StatusOr<RowView::Override> RowView::FindSpilledWrite(const SpilledRuns& runs, std::string_view key,
+                                                      std::string* buffer,
+                                                      const MergingCursor* cursor) {
+  std::string found_versions;
+  if (cursor == nullptr) {
+    const Status status = runs.FindWrite(key, GetIoMode(sources_.mode), &found_versions);
+    NoteStoreError(status);
+    TL_RETURN_IF_ERROR(status);
+  }
+  const std::string_view versions =
+      cursor == nullptr ? found_versions : cursor->GetSpilledVersions(runs);
+  if (versions.empty()) return Override();
+  const std::optional<std::string_view> value = GetNewestValue(versions);
+  return value ? Override{true, buffer->assign(*value)} : Override{true, std::nullopt};
+}
+
+StatusOr<RowView::Override> RowView::ResolveVersions(std::string_view key,
+                                                     const Overlay::Versions& versions,
+                                                     std::string* buffer) {
   Override base;
   absl::InlinedVector<const Overlay::Version*, 4> increments;
   for (auto entry = std::make_reverse_iterator(versions.upper_bound(key));

@@ -85,8 +85,19 @@ class RowView {
     std::optional<std::string_view> value;  // Empty for a deletion.
   };
 
-  // The value of the result can point into `buffer`.
-  StatusOr<Override> FindOverride(std::string_view key, std::string* buffer);
+  // The value of the result can point into `buffer`. `cursor`, if any, is at `key`, and supplies
+  // the spilled writes.
+  StatusOr<Override> FindOverride(std::string_view key, std::string* buffer,
+                                  const MergingCursor* cursor = nullptr);
+  StatusOr<Override> FindOwnOverride(std::string_view key, std::string* buffer,
+                                     const MergingCursor* cursor);
+  StatusOr<Override> FindOverrideWithSpilledSets(std::string_view key, std::string* buffer,
+                                                 const MergingCursor* cursor);
+  StatusOr<Override> ResolveVersions(std::string_view key, const Overlay::Versions& versions,
+                                     std::string* buffer);
+  // The value of the result points into `buffer`.
+  StatusOr<Override> FindSpilledWrite(const SpilledRuns& runs, std::string_view key,
+                                      std::string* buffer, const MergingCursor* cursor);
   StatusOr<bool> IsVisible(const Overlay::Version& version);
   void NoteStoreError(const Status& status);
 

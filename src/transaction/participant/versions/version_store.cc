@@ -59,7 +59,7 @@ void VersionStore::Stop() {
 
 void VersionStore::AddToHistory(std::shared_ptr<WriteSet> write_set) {
   max_applied_timestamp_ = std::max(max_applied_timestamp_, write_set->timestamp());
-  if (write_set->batch().size() > kMaxHistoryBatchSize) {
+  if (write_set->batch().size() > kMaxHistoryBatchSize || write_set->spilled_runs != nullptr) {
     history_start_ = std::max(history_start_, write_set->timestamp());
     return;
   }

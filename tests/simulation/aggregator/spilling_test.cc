@@ -1,0 +1,139 @@
+#include <cstdint>
+#include <string>
+
+#include "base/node_memory.h"
+#include "execution/memory_budget.h"
+#include "tests/simulation/aggregator/server_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using simulated_io::SimulatedDisk;
+
+// `t` has 1,600 rows of 3 KB. All nodes share one memory budget.
+class SpillingTest : public ServerFixture {
+ protected:
+  static constexpr size_t kSmallBudget = size_t{8} << 20;
+
+  void SetUp() override {
+    ServerFixture::SetUp();
+    ASSERT_EQ(Query("CREATE TABLE t (id INT PRIMARY KEY, a INT, note VARBINARY(4000))"), "OK");
+    Query(
+        "INSERT INTO t WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < "
+        "39) "
+        "SELECT x.n * 40 + y.n, (y.n * 40 + x.n) DIV 2, RPAD(MD5(x.n * 40 + y.n), 3000, 'x') FROM "
+        "r x, r y");
+    ASSERT_EQ(Query("SELECT COUNT(*) FROM t"), "1600");
+    simulator_.RunFor(1s);
+  }
+  void TearDown() override { SetMemoryBudget(kDefaultMemoryBudget); }
+
+  size_t SumOverDisks(size_t (SimulatedDisk::*count)() const) {
+    size_t sum = 0;
+    for (auto& node : aggregators_.cluster().nodes()) sum += (node.host().disk().*count)();
+    return sum;
+  }
+  size_t CountCreatedFiles() { return SumOverDisks(&SimulatedDisk::created_temporary_file_count); }
+  size_t CountRemainingFiles() {
+    simulator_.RunFor(5s);
+    return SumOverDisks(&SimulatedDisk::CountTemporaryFiles);
+  }
+};
+
+TEST_F(SpillingTest, QueriesHaveTheSameAnswersAsInMemory) {
+  for (const char* query :
+       {"SELECT id, note FROM t ORDER BY a DESC, id",
+        "SELECT SUM(CRC32(m) * a) FROM (SELECT a, MAX(note) m FROM t GROUP BY a) g",
+        "SELECT COUNT(*), SUM(CRC32(note)) FROM (SELECT DISTINCT note FROM t) d",
+        "SELECT a % 2, COUNT(DISTINCT note), SUM(DISTINCT a), SUM(a) FROM t GROUP BY 1 ORDER BY 1",
+        "SELECT SUM(CRC32(p) * id) FROM (SELECT id, LAG(note, 700) OVER (ORDER BY id) p FROM t) w",
+        "SELECT COUNT(*), SUM(x.note < y.note) FROM t x LEFT JOIN t y ON y.a = x.a + 9"}) {
+    SetMemoryBudget(kDefaultMemoryBudget);
+    const size_t file_count = CountCreatedFiles();
+    const std::string expected = Query(query);
+    ASSERT_TRUE(client_->rows().has_value()) << expected;
+    EXPECT_EQ(CountCreatedFiles(), file_count) << query;
+    SetMemoryBudget(kSmallBudget);
+    const std::string actual = Query(query);
+    EXPECT_TRUE(actual == expected) << query << ": " << actual.substr(0, 200);
+    EXPECT_GT(CountCreatedFiles(), file_count) << query;
+  }
+  EXPECT_EQ(CountRemainingFiles(), 0);
+}
+
+TEST_F(SpillingTest, IndexOrderNeedsNoBuffer) {
+  execution::SetSpillThresholdForTesting(1);
+  Query("SELECT * FROM t ORDER BY id");
+  execution::SetSpillThresholdForTesting(SIZE_MAX);
+  EXPECT_THAT(client_->rows(), testing::Optional(testing::SizeIs(1600)));
+  EXPECT_EQ(CountCreatedFiles(), 0);
+}
+
+TEST_F(SpillingTest, WritesKeepIndexesAndForeignKeys) {
+  ASSERT_EQ(
+      Query("CREATE TABLE child (id INT AUTO_INCREMENT PRIMARY KEY, t_id INT UNIQUE, note BLOB, "
+            "FOREIGN KEY (t_id) REFERENCES t (id) ON DELETE CASCADE)"),
+      "OK");
+  SetMemoryBudget(4 * kSmallBudget);
+  EXPECT_THAT(Query("INSERT INTO child (t_id, note) SELECT id % 1599, REPEAT(note, 8) FROM t"),
+              IsError(1062));
+  EXPECT_THAT(Query("INSERT INTO child (t_id, note) SELECT id, REPEAT(note, 8) FROM t"),
+              testing::StartsWith("OK 1600"));
+  EXPECT_THAT(Query("DELETE FROM t WHERE a >= 100"), testing::StartsWith("OK 1400"));
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(child.note = REPEAT(t.note, 8)) FROM child LEFT JOIN t ON "
+                  "t.id = t_id"),
+            "200,200");
+  EXPECT_GT(CountCreatedFiles(), 0);
+  EXPECT_EQ(CountRemainingFiles(), 0);
+}
+
+TEST_F(SpillingTest, FullDiskFailsOnlyTheStatement) {
+  SetMemoryBudget(kSmallBudget);
+  aggregators_.cluster().GetAggregator(0).host().disk().SetNearlyFull(true);
+  ASSERT_EQ(Query("BEGIN"), "OK");
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'kept')"), "OK 1");
+  EXPECT_THAT(Query("SELECT COUNT(DISTINCT note) FROM t"), IsError(1114));
+  ASSERT_EQ(Query("COMMIT"), "OK");
+  EXPECT_EQ(Query("SELECT name FROM items"), "kept");
+  EXPECT_EQ(CountRemainingFiles(), 0);
+}
+
+TEST_F(SpillingTest, KillRemovesTheFiles) {
+  SetMemoryBudget(kSmallBudget);
+  const auto victim = ConnectAs(0, "root");
+  const std::string id = victim->Query("SELECT CONNECTION_ID()");
+  victim->SendQuery("SELECT SUM(SLEEP(LENGTH(m))) FROM (SELECT MAX(note) m FROM t GROUP BY a) g");
+  ASSERT_GT(CountRemainingFiles(), 0);
+  ASSERT_EQ(Query("KILL " + id), "OK");
+  EXPECT_EQ(CountRemainingFiles(), 0);
+}
+
+using SummaryInsertTest = ServerFixture;
+
+TEST_F(SummaryInsertTest, LocksItsSourceUnlessReadCommittedWasAssigned) {
+  ASSERT_EQ(Query("CREATE TABLE totals (n INT)"), "OK");
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+  const auto other = ConnectAs(1, "root");
+  const auto locks_source = [&](const std::string& clause) {
+    EXPECT_EQ(Query("BEGIN"), "OK");
+    EXPECT_THAT(Query("INSERT INTO totals SELECT COUNT(*) FROM items " + clause),
+                testing::StartsWith("OK 1"));
+    const bool is_locked = other->Query("SELECT id FROM items FOR UPDATE NOWAIT") != "1";
+    EXPECT_EQ(Query("COMMIT"), "OK");
+    return is_locked;
+  };
+  EXPECT_TRUE(locks_source("GROUP BY name"));
+  ASSERT_EQ(Query("SET TRANSACTION ISOLATION LEVEL READ COMMITTED"), "OK");
+  EXPECT_FALSE(locks_source("GROUP BY name"));
+  EXPECT_TRUE(locks_source("GROUP BY name"));
+  ASSERT_EQ(Query("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED"), "OK");
+  EXPECT_FALSE(locks_source("GROUP BY name"));
+  EXPECT_TRUE(locks_source("GROUP BY name FOR SHARE"));
+  EXPECT_TRUE(locks_source(""));
+  ASSERT_EQ(Query("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ"), "OK");
+  EXPECT_TRUE(locks_source("GROUP BY name"));
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
