@@ -61,6 +61,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.leaf }} refuses writes and its partner cannot take over; check the free disk space"
+      - alert: TwinleafLogArchiveLag
+        expr: twinleaf_log_archive_lag_seconds > 30
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not archived its last {{ $value }} seconds; see its log"
+      - alert: TwinleafLogArchiveGap
+        expr: max by (job) (twinleaf_log_archive_gaps) > max by (job) (twinleaf_log_archive_gaps offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: "The log archive has a new gap; make new backups"
       - alert: TwinleafConnectionsRefused
         expr: increase(twinleaf_connections_refused_total[5m]) > 0
         labels: {severity: warning}

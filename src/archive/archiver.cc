@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
+#include "archive/base_copier.h"
 #include "archive/settings.h"
+#include "base/errors.h"
 
 namespace twinleaf::archive {
 namespace {
@@ -14,12 +17,35 @@ constexpr Duration kTickPeriod = std::chrono::seconds(1);
 constexpr uint64_t kMaxTicksPerMaintenance = 30;
 // After a move, the new primary's records can arrive before the last ones of the former primary.
 constexpr Duration kMinGapAge = std::chrono::seconds(10);
+// A new primary waits for those records too, before it looks for a gap after the base copy.
+constexpr Duration kFirstCopyCheckDelay = std::chrono::seconds(3);
+constexpr Duration kCopyCheckPeriod = std::chrono::minutes(5);
+// Of one leaf thread. Each holds a few objects in memory.
+constexpr int kMaxReplayCount = 2;
+constexpr Duration kReplayPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
 Archiver::Archiver(ShardResources resources) : resources_(std::move(resources)) {
+  resources_.log->SetArchive(this);
   resources_.control->AddMapListener([this] { HandleMapChanged(); });
   resources_.environment.loop->Post([this] { HandleMapChanged(); });
+}
+
+// The replicated log sees a new map before HandleMapChanged() does.
+bool Archiver::IsEnabled() const {
+  return !ReadSettings(resources_.control->GetMap()->state().catalog()).location().empty();
+}
+
+Status Archiver::ReplayPartition(replication::ArchiveReplay& replay) {
+  TL_ASSIGN_OR_RETURN(const ArchiveFiles files, LocateFiles());
+  TL_RETURN_IF_ERROR(files.CheckOwner(resources_.control->GetMap()->state().cluster_id()));
+  while (replay_count_ == kMaxReplayCount) io::SleepFiber(kReplayPollInterval);
+  ++replay_count_;
+  Status status = ReplayArchivedPartition(files, replay);
+  --replay_count_;
+  copy_check_times_.erase(replay.partition());
+  return status;
 }
 
 void Archiver::HandleMapChanged() {
@@ -33,6 +59,7 @@ void Archiver::HandleMapChanged() {
   }
   if (writer_ == nullptr || settings_.id() != previous_id) {
     writer_ = std::make_shared<StreamWriter>(resources_, settings_.start_wall_time());
+    copy_check_times_.clear();
     tick_timer_.StartPeriodic(kTickPeriod, [this] { HandleTick(); });
   }
   writer_->UpdatePartitions();
@@ -46,10 +73,12 @@ void Archiver::HandleTick() {
       const Status status = ArchiveNewRecords();
       if (!status.ok()) ++resources_.statistics->failure_count;
       if (std::exchange(has_failed_, !status.ok()) == !status.ok()) return;
+      copy_check_times_.clear();
       status.ok() ? spdlog::info("the log archive is written again")
                   : spdlog::warn("cannot write the log archive: {}", GetMessage(status));
     });
   }
+  if (copy_fibers_.size() == 0 && !has_failed_) copy_fibers_.Start([this] { CheckBaseCopies(); });
   if (!writer_->IsPrimary(0)) {
     resources_.statistics->gap_count = 0;
     return;
@@ -72,6 +101,33 @@ Status Archiver::ArchiveNewRecords() {
   return writer->ArchiveNewRecords(files, GetExpiryTimestamp(settings_, GetWallTime()));
 }
 
+void Archiver::CheckBaseCopies() {
+  const MonotonicTime now = resources_.environment.clock->GetMonotonicTime();
+  const auto is_primary = [this, writer = writer_](PartitionId id) {
+    return writer == writer_ && writer->IsPrimary(id);
+  };
+  bool is_due = false;
+  std::vector<PartitionId> partitions;
+  std::erase_if(copy_check_times_, [&](const auto& entry) { return !is_primary(entry.first); });
+  for (PartitionId id = 0; id < resources_.control->GetMap()->partition_count(); ++id) {
+    if (!is_primary(id)) continue;
+    partitions.push_back(id);
+    is_due |= copy_check_times_.try_emplace(id, now + kFirstCopyCheckDelay).first->second <= now;
+  }
+  if (!is_due) return;
+  const Duration max_age = GetMaxCopyAge(settings_);
+  for (auto& [id, time] : copy_check_times_) time = now + std::min(kCopyCheckPeriod, max_age);
+  const StatusOr<ArchiveFiles> files = LocateFiles();
+  const Status status = files.ok()
+                            ? RenewBaseCopies(resources_, *files, max_age, partitions, is_primary)
+                            : files.status();
+  if (status.ok()) return;
+  copy_check_times_.clear();
+  if (HasErrorCode(status, errors::kRetryable)) return;
+  ++resources_.statistics->failure_count;
+  spdlog::warn("cannot write a base copy to the log archive: {}", GetMessage(status));
+}
+
 Status Archiver::MaintainArchive() {
   TL_ASSIGN_OR_RETURN(const ArchiveFiles files, LocateFiles());
   const topology::ClusterMapPointer map = resources_.control->GetMap();
@@ -90,7 +146,8 @@ Status Archiver::MaintainArchive() {
 }
 
 StatusOr<ArchiveFiles> Archiver::LocateFiles() const {
-  return ArchiveFiles::Locate(resources_.environment, resources_.storage, settings_);
+  return ArchiveFiles::Locate(resources_.environment, resources_.storage_options,
+                              ReadSettings(resources_.control->GetMap()->state().catalog()));
 }
 
 }  // namespace twinleaf::archive

@@ -12,6 +12,7 @@ namespace twinleaf::archive {
 namespace {
 
 constexpr std::string_view kS3Scheme = "s3://";
+constexpr const char* kPartialSuffix = ".partial";
 constexpr size_t kMaxNameSize = 200;
 constexpr size_t kMaxConcurrentTaskCount = 8;
 
@@ -101,15 +102,23 @@ StatusOr<std::vector<std::string>> Location::ListDirectory(std::string_view rela
 }
 
 Status Location::WriteFile(std::string_view relative_path, std::string_view contents) const {
-  io::Disk& disk = GetDisk();
-  const std::string path = GetPath(relative_path);
-  const std::string written_path = is_s3() ? path : path + ".partial";
-  TL_RETURN_IF_ERROR(disk.CreateDirectories(path.substr(0, path.rfind('/'))));
-  TL_ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file,
-                      disk.OpenFile(written_path, io::Disk::OpenMode::kCreateIfMissing));
+  TL_ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, CreatePartialFile(relative_path));
   TL_RETURN_IF_ERROR(file->Write(0, contents));
-  TL_RETURN_IF_ERROR(file->Sync());
-  return is_s3() ? OkStatus() : disk.RenameFile(written_path, path);
+  return PublishFile(relative_path, *file);
+}
+
+StatusOr<std::unique_ptr<io::File>> Location::CreatePartialFile(
+    std::string_view relative_path) const {
+  const std::string path = GetPath(relative_path);
+  TL_RETURN_IF_ERROR(GetDisk().CreateDirectories(path.substr(0, path.rfind('/'))));
+  return GetDisk().OpenFile(is_s3() ? path : path + kPartialSuffix,
+                            io::Disk::OpenMode::kCreateIfMissing);
+}
+
+Status Location::PublishFile(std::string_view relative_path, io::File& file) const {
+  TL_RETURN_IF_ERROR(file.Sync());
+  const std::string path = GetPath(relative_path);
+  return is_s3() ? OkStatus() : GetDisk().RenameFile(path + kPartialSuffix, path);
 }
 
 }  // namespace twinleaf::archive

@@ -38,10 +38,13 @@ class Location {
   Status RunOnWorkers(size_t task_count,
                       absl::FunctionRef<Status(io::Disk&, size_t index)> task) const;
 
-  // These two block, so they belong in a task. The first returns no names for a missing directory.
+  // These block, so they belong in a task. The first returns no names for a missing directory.
   StatusOr<std::vector<std::string>> ListDirectory(std::string_view relative_path) const;
   // Creates or replaces a file atomically and durably, with its directories.
   Status WriteFile(std::string_view relative_path, std::string_view contents) const;
+  // The same in two steps, between which the caller appends the contents.
+  StatusOr<std::unique_ptr<io::File>> CreatePartialFile(std::string_view relative_path) const;
+  Status PublishFile(std::string_view relative_path, io::File& file) const;
 
  private:
   Location() = default;

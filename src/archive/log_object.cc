@@ -15,7 +15,7 @@ namespace twinleaf::archive {
 namespace {
 
 constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kLogArchive>();
-// The format version, and the size and the checksum of the index.
+// The format version, and the size and the checksum of a block.
 constexpr size_t kHeaderSize = 2 * sizeof(uint32_t) + sizeof(uint64_t);
 // Stands for the timestamp of the object that is being encoded.
 constexpr uint64_t kPendingTimestamp = UINT64_MAX;
@@ -33,19 +33,34 @@ StatusOr<std::string> ReadVerifiedBytes(io::File& file, uint64_t offset, uint64_
   return MakeError(errors::kCorruption, "the bytes at offset {} fail their checksum", offset);
 }
 
+std::string EncodeBlock(std::string_view bytes) {
+  std::string payload;
+  ByteWriter(&payload).WriteVarint(bytes.size());
+  access::AppendCompressed(bytes, &payload);
+  std::string block;
+  ByteWriter writer(&block);
+  writer.WriteFixed(kFormatVersion);
+  writer.WriteFixed(static_cast<uint32_t>(payload.size()));
+  writer.WriteFixed(ComputeChecksum(payload));
+  writer.WriteRaw(payload);
+  return block;
+}
+
 }  // namespace
 
-void StreamEncoder::AddRecord(PartitionId partition, uint64_t timeline, Lsn lsn,
+void StreamEncoder::AddRecord(PartitionId partition, uint64_t timeline, LogPosition position,
                               std::string_view payload) {
   std::vector<BufferedSection>& sections = sections_[partition];
-  if (sections.empty() || sections.back().next_lsn != lsn ||
+  if (sections.empty() || sections.back().next_lsn != position.lsn ||
+      sections.back().entry.epoch() != position.epoch ||
       sections.back().entry.timeline() != timeline) {
     ObjectIndex::Section& entry = sections.emplace_back().entry;
     entry.set_partition(partition);
     entry.set_timeline(timeline);
-    entry.set_first_lsn(lsn);
+    entry.set_epoch(position.epoch);
+    entry.set_first_lsn(position.lsn);
   }
-  sections.back().next_lsn = lsn + 1;
+  sections.back().next_lsn = position.lsn + 1;
   ByteWriter(&sections.back().records).WriteString(payload);
   buffered_size_ += 1 + payload.size();
 }
@@ -60,12 +75,9 @@ std::string StreamEncoder::FinishObject(uint64_t min_timestamp, uint64_t expiry_
   for (const auto& [partition, sections] : std::exchange(sections_, {})) {
     for (const BufferedSection& section : sections) {
       ExtendRun(section);
-      const size_t offset = body.size();
-      access::AppendCompressed(section.records, &body);
-      ObjectIndex::Section& entry = *index_.add_sections() = section.entry;
-      entry.set_stored_size(body.size() - offset);
-      entry.set_uncompressed_size(section.records.size());
-      entry.set_checksum(ComputeChecksum(std::string_view(body).substr(offset)));
+      const std::string block = EncodeBlock(section.records);
+      (*index_.add_sections() = section.entry).set_stored_size(block.size());
+      body += block;
     }
   }
   buffered_size_ = 0;
@@ -74,15 +86,7 @@ std::string StreamEncoder::FinishObject(uint64_t min_timestamp, uint64_t expiry_
     run.set_last_object_timestamp(std::min(run.last_object_timestamp(), index_.timestamp()));
     if (run.last_object_timestamp() >= expiry_timestamp) *index_.add_runs() = std::move(run);
   }
-  const std::string index = index_.SerializeAsString();
-  std::string object;
-  ByteWriter writer(&object);
-  writer.WriteFixed(kFormatVersion);
-  writer.WriteFixed(static_cast<uint32_t>(index.size()));
-  writer.WriteFixed(ComputeChecksum(index));
-  writer.WriteRaw(index);
-  writer.WriteRaw(body);
-  return object;
+  return EncodeBlock(index_.SerializeAsString()) + body;
 }
 
 void StreamEncoder::ExtendRun(const BufferedSection& section) {
@@ -117,37 +121,52 @@ void StreamEncoder::ExtendRun(const BufferedSection& section) {
 }
 
 StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition) {
-  TL_ASSIGN_OR_RETURN(const std::string header, file.Read(0, kHeaderSize));
+  uint64_t end_offset = 0;
+  TL_ASSIGN_OR_RETURN(const std::string index, ReadBlock(file, end_offset));
+  LogObject object;
+  if (!object.index.ParseFromString(index)) {
+    return MakeError(errors::kCorruption, "its index is malformed");
+  }
+  for (const ObjectIndex::Section& entry : object.index.sections()) {
+    uint64_t offset = std::exchange(end_offset, end_offset + entry.stored_size());
+    if (entry.partition() != partition) continue;
+    TL_ASSIGN_OR_RETURN(std::string records, ReadBlock(file, offset));
+    object.sections.push_back(
+        {entry.timeline(), entry.epoch(), entry.first_lsn(), std::move(records)});
+  }
+  return object;
+}
+
+Status WriteBlock(std::string_view bytes, io::File& file, uint64_t& offset) {
+  if (bytes.size() > access::kMaxUncompressedSize) {
+    return MakeUnsupportedError("a block of 2 GiB in the log archive");
+  }
+  const std::string block = EncodeBlock(bytes);
+  return file.Write(std::exchange(offset, offset + block.size()), block);
+}
+
+StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset) {
+  TL_ASSIGN_OR_RETURN(const std::string header, file.Read(offset, kHeaderSize));
   ByteReader reader(header);
   const auto version = reader.ReadFixed<uint32_t>();
-  const auto index_size = reader.ReadFixed<uint32_t>();
+  const auto payload_size = reader.ReadFixed<uint32_t>();
   const auto checksum = reader.ReadFixed<uint64_t>();
   if (reader.ok() && version != kFormatVersion) {
     return MakeError(errors::kUnsupported, "it has format version {}, expected {}", version,
                      kFormatVersion);
   }
-  TL_ASSIGN_OR_RETURN(const std::string index,
-                      ReadVerifiedBytes(file, kHeaderSize, index_size, checksum));
-  LogObject object;
-  if (!object.index.ParseFromString(index)) {
-    return MakeError(errors::kCorruption, "its index is malformed");
+  TL_ASSIGN_OR_RETURN(const std::string payload,
+                      ReadVerifiedBytes(file, offset + kHeaderSize, payload_size, checksum));
+  reader = ByteReader(payload);
+  const uint64_t size = reader.ReadVarint();
+  const bool is_plausible =
+      reader.ok() && access::IsPlausibleUncompressedSize(reader.remaining(), size);
+  std::string bytes(is_plausible ? size : 0, '\0');
+  if (!is_plausible || !access::Decompress(reader.remaining(), bytes)) {
+    return MakeError(errors::kCorruption, "its block at offset {} is malformed", offset);
   }
-  uint64_t end_offset = kHeaderSize + index_size;
-  for (const ObjectIndex::Section& entry : object.index.sections()) {
-    const uint64_t offset = std::exchange(end_offset, end_offset + entry.stored_size());
-    if (entry.partition() != partition) continue;
-    TL_ASSIGN_OR_RETURN(const std::string stored,
-                        ReadVerifiedBytes(file, offset, entry.stored_size(), entry.checksum()));
-    LogObject::Section section{entry.timeline(), entry.first_lsn()};
-    const bool is_plausible =
-        access::IsPlausibleUncompressedSize(stored, entry.uncompressed_size());
-    if (is_plausible) section.records.resize(entry.uncompressed_size());
-    if (!is_plausible || !access::Decompress(stored, section.records)) {
-      return MakeError(errors::kCorruption, "its section at offset {} is malformed", offset);
-    }
-    object.sections.push_back(std::move(section));
-  }
-  return object;
+  offset += kHeaderSize + payload_size;
+  return bytes;
 }
 
 }  // namespace twinleaf::archive

@@ -21,7 +21,8 @@ namespace twinleaf::archive {
 class StreamEncoder {
  public:
   // Only copies `payload`, so that a leaf thread can leave the rest to a worker.
-  void AddRecord(PartitionId partition, uint64_t timeline, Lsn lsn, std::string_view payload);
+  void AddRecord(PartitionId partition, uint64_t timeline, LogPosition position,
+                 std::string_view payload);
 
   // Returns the object of the records since the last call, whose timestamp is at least
   // `min_timestamp`. Its index omits the runs that end below `expiry_timestamp`.
@@ -49,6 +50,7 @@ class StreamEncoder {
 struct LogObject {
   struct Section {
     uint64_t timeline = 0;
+    Epoch epoch = 0;
     Lsn first_lsn = 0;
     std::string records;  // The payloads, as strings of a ByteWriter.
   };
@@ -60,6 +62,11 @@ struct LogObject {
 // Reads the index of `file`, and the sections of `partition` if one is given. Returns
 // errors::kCorruption for damage, and errors::kUnsupported for another format version. Blocks.
 StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition);
+
+// These store `bytes` at `offset` as a compressed block with a format version and a checksum, and
+// advance `offset` to its end. They block, and the second fails like ReadLogObject().
+Status WriteBlock(std::string_view bytes, io::File& file, uint64_t& offset);
+StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset);
 
 }  // namespace twinleaf::archive
 

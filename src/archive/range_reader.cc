@@ -36,6 +36,7 @@ StatusOr<bool> RangeReader::OpenNextSection() {
   }
   const LogObject::Section& section = objects_.front().sections[opened_section_count_++];
   unread_records_ = ByteReader(section.records);
+  epoch_ = section.epoch;
   first_unread_lsn_ = section.first_lsn;
   return true;
 }

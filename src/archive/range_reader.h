@@ -24,7 +24,7 @@ class RangeReader {
   // of passing over a missing or damaged object.
   StatusOr<bool> Next();
 
-  Lsn lsn() const { return lsn_; }
+  LogPosition position() const { return {epoch_, lsn_}; }
   // Valid until the next move.
   std::string_view payload() const { return payload_; }
   // Of the object that holds the record.
@@ -49,6 +49,7 @@ class RangeReader {
   size_t opened_section_count_ = 0;  // Of the first object.
   ByteReader unread_records_{{}};
   Lsn first_unread_lsn_ = 0;
+  Epoch epoch_ = 0;
   Lsn lsn_ = 0;
   std::string_view payload_;
 };

@@ -19,7 +19,7 @@ namespace {
 constexpr size_t kPartSize = size_t{5} << 20;
 constexpr size_t kPartsPerSizeStep = 500;
 constexpr size_t kFirstReadSize = size_t{64} << 10;
-constexpr size_t kReadAheadSize = size_t{2} << 20;
+constexpr size_t kMaxReadAheadSize = size_t{2} << 20;
 
 Status MakeOperationError(std::string_view operation) {
   return MakeError(errors::kInternal, "This S3 object does not support {}", operation);
@@ -57,7 +57,9 @@ class S3Download final : public S3File {
     const uint64_t buffer_end = buffer_offset_ + buffer_.size();
     if (offset < buffer_offset_ || offset + size > buffer_end) {
       const bool is_sequential = offset >= buffer_offset_ && offset <= buffer_end;
-      TL_RETURN_IF_ERROR(FillBuffer(offset, std::max(size, is_sequential ? kReadAheadSize : 0)));
+      TL_RETURN_IF_ERROR(FillBuffer(
+          offset, std::max(size, is_sequential ? std::min(2 * buffer_.size(), kMaxReadAheadSize)
+                                               : kFirstReadSize)));
     }
     return buffer_.substr(offset - buffer_offset_, size);
   }

@@ -1,5 +1,7 @@
 #include "archive/settings.h"
 
+#include <algorithm>
+
 #include "base/cluster_version.h"
 #include "topology/change_log_state.h"
 
@@ -33,6 +35,12 @@ uint64_t GetExpiryTimestamp(const Settings& settings, WallTime now) {
   const auto age = static_cast<uint64_t>(now.time_since_epoch() / std::chrono::seconds(1));
   if (settings.expiry_seconds() == 0 || settings.expiry_seconds() > age) return 0;
   return CountMicroseconds(now - std::chrono::seconds(settings.expiry_seconds()));
+}
+
+Duration GetMaxCopyAge(const Settings& settings) {
+  constexpr uint64_t kMaxSeconds = uint64_t{24} * 3600;
+  const uint64_t expiry = settings.expiry_seconds();
+  return std::chrono::seconds(expiry == 0 ? kMaxSeconds : std::min(kMaxSeconds, expiry / 4));
 }
 
 }  // namespace twinleaf::archive

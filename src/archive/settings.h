@@ -12,6 +12,9 @@ namespace twinleaf::archive {
 
 inline constexpr uint64_t kDefaultExpirySeconds = uint64_t{7} * 24 * 3600;
 
+// If the wall clocks of two primaries of a partition differ by more, the archive can get a gap.
+inline constexpr Duration kMaxClockSkew = std::chrono::seconds(10);
+
 // Returns the defaults if `catalog` has no valid entry.
 Settings ReadSettings(const topology::CatalogState& catalog);
 
@@ -30,6 +33,10 @@ constexpr uint64_t CountMicroseconds(WallTime time) {
 
 // Returns the timestamp below which objects have expired at the time `now`.
 uint64_t GetExpiryTimestamp(const Settings& settings, WallTime now);
+
+// Returns how often a partition gets a new base copy. It bounds the log that the restore of a pair
+// replays, and keeps that log from expiring.
+Duration GetMaxCopyAge(const Settings& settings);
 
 }  // namespace twinleaf::archive
 

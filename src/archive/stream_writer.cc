@@ -12,8 +12,6 @@ namespace {
 
 // Before compression. A single record can exceed it.
 constexpr size_t kObjectSize = size_t{8} << 20;
-// Covers the difference between the wall clocks of two primaries of a partition.
-constexpr Duration kResumeMargin = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -89,7 +87,7 @@ Status StreamWriter::ResumePartitions(const ArchiveFiles& files) {
   }
   if (read_partitions_.empty()) return OkStatus();
   reader_ = resources_.log->CreateHistoryReader(
-      read_partitions_, WallTime(std::chrono::microseconds(start_wall_time)) - kResumeMargin);
+      read_partitions_, WallTime(std::chrono::microseconds(start_wall_time)) - kMaxClockSkew);
   return OkStatus();
 }
 
@@ -102,7 +100,7 @@ void StreamWriter::AddRecord(const storage::CommittedRecord& record) {
     return;
   }
   progress.read_lsn = record.position.lsn;
-  encoder_.AddRecord(record.partition, progress.timeline, record.position.lsn, record.batch);
+  encoder_.AddRecord(record.partition, progress.timeline, record.position, record.batch);
 }
 
 Status StreamWriter::WriteObject(const ArchiveFiles& files, uint64_t expiry_timestamp) {

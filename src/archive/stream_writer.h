@@ -11,6 +11,7 @@
 #include "archive/statistics.h"
 #include "replication/replicated_log.h"
 #include "storage/log/committed_log_reader.h"
+#include "storage/row_store.h"
 #include "topology/control_client.h"
 
 namespace twinleaf::archive {
@@ -21,7 +22,8 @@ struct ShardResources {
   ShardIndex shard = 0;
   topology::ControlClient* control = nullptr;
   replication::ReplicatedLog* log = nullptr;
-  StorageOptions storage;
+  storage::RowStore* store = nullptr;
+  StorageOptions storage_options;
   Statistics* statistics = nullptr;
 };
 

@@ -19,7 +19,8 @@ class ReplicatedShard final : public Shard {
                  options.store, log_.get(), options.program_loader, options.field_codec},
                 options.engine),
         archiver_({options.environment, options.transport->GetLocalEndpoint().shard,
-                   options.control, log_.get(), options.archive_storage, &archive_statistics_}) {}
+                   options.control, log_.get(), options.store, options.archive_storage,
+                   &archive_statistics_}) {}
 
   void NotifyWhenIdle(Task callback) override {
     loop_->Post([this, callback = std::move(callback)]() mutable {

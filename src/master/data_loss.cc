@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 #include <tuple>
 #include <utility>
@@ -63,6 +64,32 @@ const Node* PreferLongestLog(const ClusterState& state, PartitionId id, const No
   return longest;
 }
 
+// If the log archive has partition `id`, adds a copy for it on the running member that has the
+// fewest, and returns that leaf. Like a stale image of an in-sync copy, it can lack any late write.
+const Node* AddArchivedCopy(ClusterState& state, PartitionId id, const NodeChange& change) {
+  const auto is_archived = [id](const NodeChange::LogEnd& end) {
+    return end.partition_id() == id && end.node_id() == 0;
+  };
+  if (std::ranges::none_of(change.log_ends(), is_archived)) return nullptr;
+  std::map<NodeId, uint32_t> copy_counts;
+  for (const Partition& partition : state.partitions()) {
+    for (const Copy& copy : partition.copies()) ++copy_counts[copy.node_id()];
+  }
+  const Node* target = nullptr;
+  for (const Node& node : state.nodes()) {
+    if (node.role() == Node::LEAF && node.assignment() == Node::MEMBER && !node.is_down() &&
+        (target == nullptr || copy_counts[node.id()] < copy_counts[target->id()])) {
+      target = &node;
+    }
+  }
+  if (target == nullptr) return nullptr;
+  Partition& partition = *state.mutable_partitions(static_cast<int>(id));
+  const auto shard = static_cast<ShardIndex>(copy_counts[target->id()] % target->shard_count());
+  if (!AddCopy({target->id(), shard}, &partition)) return nullptr;
+  partition.mutable_copies()->rbegin()->set_in_sync(true);
+  return target;
+}
+
 // A primary without a replica needs no lease, so only the map keeps aggregators away from it.
 Status CheckAggregatorsAreUp(const ClusterState& state, const Node& leaf) {
   for (const Node& node : state.nodes()) {
@@ -89,13 +116,18 @@ Status AbandonCopies(MapEditor& editor, const NodeChange& change, const Node& le
   for (int id = 0; id < state.partitions_size(); ++id) {
     Partition& partition = *state.mutable_partitions(id);
     const Copy* copy = FindCopy(partition, leaf.id());
-    const bool is_primary = partition.primary_node_id() == leaf.id();
+    const bool loses_primary =
+        copy != nullptr && abandoned_ids.contains(partition.primary_node_id());
     const bool is_awaited =
         copy != nullptr && copy->in_sync() && partition.refusal() != Partition::NO_REFUSAL;
-    if (!is_primary && !is_awaited) continue;
+    if (!loses_primary && !is_awaited) continue;
     const Node* survivor = FindSurvivingLeaf(state, partition, abandoned_ids);
+    if (survivor == nullptr) survivor = AddArchivedCopy(state, id, change);
     if (survivor == nullptr) {
-      return MakeError(errors::kInvalidArgument, "no running leaf has a copy of partition {}", id);
+      return MakeError(errors::kInvalidArgument,
+                       "no running leaf has a copy of partition {}, and no running member can "
+                       "restore it from a log archive",
+                       id);
     }
     if (survivor->is_down()) {
       return MakeError(
@@ -104,7 +136,7 @@ Status AbandonCopies(MapEditor& editor, const NodeChange& change, const Node& le
           "attach leaf '{}', or name it too if its disk is lost",
           id, survivor->name());
     }
-    if (is_primary) TL_RETURN_IF_ERROR(CheckAggregatorsAreUp(state, leaf));
+    if (loses_primary) TL_RETURN_IF_ERROR(CheckAggregatorsAreUp(state, leaf));
     AcceptDataLoss(PreferLongestLog(state, id, survivor, change)->id(), MakeLeafLookup(state),
                    &partition);
     ++partition_count;

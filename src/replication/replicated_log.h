@@ -19,6 +19,8 @@ class CommittedLogReader;
 // so replicas, catch-up and moves copy bytes without interpreting them.
 namespace twinleaf::replication {
 
+class LogArchive;
+
 // Receives the events of the partitions that the shard is primary for, on the shard's loop and
 // never from inside a call to ReplicatedLog.
 class PrimaryObserver {
@@ -69,6 +71,8 @@ class ReplicatedLog {
   virtual ~ReplicatedLog() = default;
 
   virtual void SetObserver(PrimaryObserver* observer) = 0;
+  // See replication/restart/archive_replay.h.
+  virtual void SetArchive(LogArchive* /*archive*/) {}
 
   // Appends `batch` to a started partition and returns its LSN. All records of one loop iteration
   // share one sync and one message per replica.

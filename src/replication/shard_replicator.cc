@@ -330,6 +330,7 @@ void ShardReplicator::Advance() {
   topology::PartitionChanges request;
   for (auto& [id, copy] : copies_) {
     AssignRole(copy);
+    if (copy.IsReplayingArchive()) continue;
     AdvanceCopy(copy, &request);
     if (!copy.primary && !copy.replica) DeleteIfRemoved(copy, &request);
   }
@@ -350,10 +351,18 @@ void ShardReplicator::AssignRole(LocalCopy& copy) {
       (copy.replica->primary_epoch() != primary_epoch || copy.replica->is_stopped())) {
     if (copy.replica->Stop()) copy.replica.reset();
   }
-  if (partition == nullptr || copy.primary || copy.replica || copy.is_being_deleted) return;
+  if (partition == nullptr || copy.primary || copy.replica || copy.is_being_deleted ||
+      copy.IsReplayingArchive()) {
+    return;
+  }
   if (partition->primary_node_id() != context_.local.node_id) {
     copy.replica.emplace(&context_, &copy.state);
-  } else if (!context_.IsMapOlderThan(copy.state.log)) {
+  } else if (context_.IsMapOlderThan(copy.state.log)) {
+    return;
+  } else if (ArchiveReplay::IsNeeded(context_, archive_, copy.state.log) &&
+             (!copy.archive_replay || copy.archive_replay->loss_epoch() != primary_epoch)) {
+    copy.archive_replay.emplace(&context_, archive_, &copy.state.log);
+  } else {
     copy.primary.emplace(&context_, &copy.state);
   }
 }

@@ -12,6 +12,7 @@
 #include "replication/checksum_service.h"
 #include "replication/pair/primary.h"
 #include "replication/pair/replica.h"
+#include "replication/restart/archive_replay.h"
 #include "replication/restart/candidate.h"
 #include "replication/shard_context.h"
 
@@ -29,6 +30,7 @@ class ShardReplicator final : public ReplicatedLog {
   Status Open(const std::string& directory);
 
   void SetObserver(PrimaryObserver* observer) override { context_.observer = observer; }
+  void SetArchive(LogArchive* archive) override { archive_ = archive; }
   Lsn Append(PartitionId partition, std::string_view batch) override;
   Lsn AppendLazily(PartitionId partition, std::string_view batch) override;
   bool HasLease(PartitionId partition) override;
@@ -49,7 +51,10 @@ class ShardReplicator final : public ReplicatedLog {
     LocalCopy(PartitionId id, storage::RowStore* store, LogPosition applied)
         : state(id, store, applied) {}
 
+    bool IsReplayingArchive() const { return archive_replay && !archive_replay->has_ended(); }
+
     CopyState state;
+    std::optional<ArchiveReplay> archive_replay;  // The last one.
     std::optional<Primary> primary;
     std::optional<Replica> replica;
     std::optional<Candidate> candidate;  // Only beside `replica`.
@@ -101,6 +106,7 @@ class ShardReplicator final : public ReplicatedLog {
   void FillStatus(topology::NodeStatus& status) const;
 
   rpc::Transport* transport_;
+  LogArchive* archive_ = nullptr;
   ShardContext context_;
   std::unique_ptr<storage::LogWriter> log_writer_;
   io::BlockingTasks blocking_tasks_;

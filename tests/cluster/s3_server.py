@@ -65,6 +65,9 @@ class S3Server:
         self.process.kill()
         self.process.wait()
 
+    def count_objects(self, pattern: str) -> int:
+        return len(list((self._directory / "data" / BUCKET).glob(pattern)))
+
     def _is_ready(self) -> bool:
         connection = http.client.HTTPConnection(HOST, self._port, timeout=10)
         with contextlib.closing(connection), contextlib.suppress(OSError):

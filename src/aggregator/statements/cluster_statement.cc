@@ -183,6 +183,11 @@ Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange:
   change.mutable_node()->mutable_nodes()->Add(statement.nodes.begin(), statement.nodes.end());
   change.mutable_node()->set_accepts_data_loss(statement.is_forced);
   if (statement.is_forced) AddLogEnds(thread.QueryClusterStatus(), *change.mutable_node());
+  if (statement.is_forced && action == topology::NodeChange::REMOVE) {
+    // The master refuses the change if it needs a base copy that is not listed.
+    const Status status = AddBaseCopies(thread, *change.mutable_node());
+    if (!status.ok()) spdlog::warn("Cannot read the log archive: {}", GetMessage(status));
+  }
   return thread.SubmitChange(std::move(change));
 }
 

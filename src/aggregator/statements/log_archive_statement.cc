@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/base_copy.h"
 #include "archive/settings.h"
 #include "base/errors.h"
 #include "ddl/backup/log_archive.h"
@@ -125,6 +126,18 @@ Status ShowLogArchive(const Request& request) {
     }
   }
   return request.result.SendTable({"Location", "Start", "End"}, rows);
+}
+
+Status AddBaseCopies(SqlThread& thread, topology::NodeChange& change) {
+  const std::string name =
+      archive::ReadSettings(thread.control().GetMap()->state().catalog()).location();
+  if (name.empty()) return OkStatus();
+  TL_ASSIGN_OR_RETURN(
+      const archive::Location location,
+      archive::Location::Resolve(thread.environment(), thread.options().storage, name));
+  TL_ASSIGN_OR_RETURN(const auto copies, archive::ListBaseCopies(location));
+  for (const auto& [id, copy] : copies) change.add_log_ends()->set_partition_id(id);
+  return OkStatus();
 }
 
 }  // namespace twinleaf::aggregator

@@ -18,6 +18,9 @@ Status SetLogArchiveExpiry(uint64_t seconds, Session& session);
 // Sends the ranges of time that the archive has without a gap.
 Status ShowLogArchive(const Request& request);
 
+// Tells a FORCE command which partitions the archive can restore.
+Status AddBaseCopies(SqlThread& thread, topology::NodeChange& change);
+
 }  // namespace twinleaf::aggregator
 
 #endif  // TWINLEAF_AGGREGATOR_STATEMENTS_LOG_ARCHIVE_STATEMENT_H_

@@ -84,7 +84,7 @@ class TableRepair {
       if (!FindSequenceColumn(numbering)) TL_RETURN_IF_ERROR(FindUnusedNumbers(numbering));
     }
     for (size_t i = 0; i < key_rewrites_.size(); ++i) {
-      TL_RETURN_IF_ERROR(FindMissingPartitions(key_rewrites_[i]));
+      TL_RETURN_IF_ERROR(FindMissingPartitions(key_rewrites_[i], loss_time));
       TL_RETURN_IF_ERROR(RepeatKeyRewrite(key_rewrites_[i], i + 1 < key_rewrites_.size()
                                                                 ? *key_rewrites_[i + 1].definition
                                                                 : table_));
@@ -117,6 +117,7 @@ class TableRepair {
     catalog::TablePointer definition;
     // No copy was stale when writers ceased to maintain the former rows.
     bool has_reached_all_copies = false;
+    WallTime end_time = WallTime::max();       // Of the job.
     std::set<PartitionId> missing_partitions;  // They may lack rows of the new index.
   };
 
@@ -273,6 +274,10 @@ class TableRepair {
       continue_key_rewrites(*definition);
       key_rewrites_.push_back({&job.rewrite(), definition,
                                job.steps_size() <= 1 && job.rewrite().stale_partitions().empty()});
+      if (HasEnded(job)) {
+        key_rewrites_.back().end_time =
+            WallTime(std::chrono::microseconds(job.end_time_microseconds()));
+      }
       if (HasEnded(job) && !job.rewrite().retains_former_rows()) {
         obsolete_ranges_.push_back(execution::GetStorageRange(definition->GetPrimaryIndex().id));
       }
@@ -410,12 +415,15 @@ class TableRepair {
   }
 
   // The map does not show what an old disk lacks, but that disk's fence of the table does.
-  Status FindMissingPartitions(KeyRewrite& change) const {
+  Status FindMissingPartitions(KeyRewrite& change, WallTime loss_time) const {
     const catalog::Table building_table{.id = table_.id, .version = GetBuildVersion(change)};
     for (const PartitionId id : unrepaired_partitions_) {
-      const bool was_stale =
-          GetUnrepairedEpoch(id) < state_.partitions(static_cast<int>(id)).loss_epoch();
-      if ((was_stale && change.has_reached_all_copies) ||
+      const topology::Partition& partition = state_.partitions(static_cast<int>(id));
+      const bool was_stale = GetUnrepairedEpoch(id) < partition.loss_epoch();
+      // Records of the witnesses or of the log archive can have given the job to a stale copy.
+      const bool was_extended = partition.loss_point().last_epoch() >= GetUnrepairedEpoch(id) &&
+                                loss_time > change.end_time;
+      if (was_extended || (was_stale && change.has_reached_all_copies) ||
           !MayHaveMissedRewrite(*change.rewrite, state_, id)) {
         RepairTransaction probe(client_, building_table);
         const Status status = probe.Finish(

@@ -113,3 +113,26 @@ def test_directory_archive_undoes_a_wrong_delete(start_cluster):
         query(connection, "DELETE FROM t")
         query(connection, f"RESTORE TABLE t AS earlier FROM 'base' UNTIL '{time}'")
         assert query(connection, "SELECT COUNT(*) FROM earlier") == [(1 << 12,)]
+
+
+def test_lost_pair_is_restored_from_the_archive(s3_server, start_cluster):
+    cluster = start_cluster(threads=2, partitions=8)
+    marketplace = Marketplace(cluster)
+    marketplace.load()
+    with cluster.connect() as connection:
+        query(connection, f"SET GLOBAL log_archive = '{ARCHIVE}'")
+        run = marketplace.start_run(*LOAD_OPTIONS)
+        wait_until(lambda: s3_server.count_objects("cluster/log/copy-*") == 8, "the base copies")
+        wait_until_archived(connection)
+        marketplace.finish_run(run, interrupt=True)
+        wait_until_archived(connection)
+        pair = ("leaf-0", "leaf-1")
+        for name in pair:
+            cluster.kill_node(name)
+            cluster.erase_node(name)
+        for name in pair:
+            cluster.start_node(name)
+        wait_until(lambda: len(query(connection, "SHOW LEAVES")) == 6, "the new leaves to join")
+        query(connection, "REMOVE LEAF %s, %s FORCE", pair)
+    cluster.wait_until_redundant()
+    marketplace.verify()

@@ -157,6 +157,7 @@ def test_json_log_escapes_its_messages(tmp_path):
 def test_alert_rules_use_existing_metrics(cluster):
     rules = (REPOSITORY_DIRECTORY / "packaging/prometheus-alerts.yml").read_text()
     names = {name.split("{")[0] for name in fetch_metrics(cluster, cluster.find_master())}
+    names.update(fetch_metrics(cluster, "leaf-0"))
     assert set(re.findall(r"twinleaf_(\w+)", rules)) - names == set()
 
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -81,6 +82,7 @@ class LogArchiveFixture : public ClusterFixture {
       std::make_shared<simulated_io::SimulatedBucket>();
   int acknowledged_transfer_count_ = 0;
   int started_transfer_count_ = 0;
+  std::map<int, Duration> acknowledgement_times_;  // By the id of the transfer.
 
  private:
   void RunTransfers(int aggregator_index, Duration max_pause) {
@@ -102,6 +104,7 @@ class LogArchiveFixture : public ClusterFixture {
           execute(fmt::format("INSERT INTO transfers VALUES ({0}, {1}, {2}, {0})", id, source,
                               target)) &&
           execute("COMMIT");
+      if (is_committed) acknowledgement_times_[id] = cluster_->now();
       acknowledged_transfer_count_ += is_committed ? 1 : 0;
       if (!is_committed) execute("ROLLBACK");
       io::SleepFiber(Duration(random() % max_pause.count()));

@@ -49,7 +49,10 @@ std::string_view CheckTransition(const Partition& before, const Partition& after
   if (after.epoch() == before.epoch()) return "an epoch has two primaries";
   const Copy* promoted = FindCopy(before, after.primary_node_id());
   // An admission and a promotion can share a version, but the copy must have existed before.
-  if (is_consecutive && promoted == nullptr) return "a leaf without a copy was promoted";
+  // Only FORCE can promote a new copy, which the log archive fills.
+  const bool is_forced = after.loss_epoch() > before.loss_epoch();
+  if (is_consecutive && promoted == nullptr && !is_forced)
+    return "a leaf without a copy was promoted";
   return {};
 }
 

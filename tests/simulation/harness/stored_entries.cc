@@ -8,6 +8,7 @@
 #include "execution/maintenance/schema_change.h"
 #include "execution/table_codec.h"
 #include "tests/support/programs/key_value_program.h"
+#include "topology/change_log_state.h"
 
 namespace twinleaf::simulation {
 namespace {
@@ -76,6 +77,9 @@ Status CheckStoredEntries(access::DataClient& client, const catalog::Catalog& ca
   for (PartitionId id = 0; id < partitions.size(); ++id) {
     TL_ASSIGN_OR_RETURN(partitions[id], ReadStoredEntries(client, id));
     ExtractEntries(partitions[id], access::kMoveRecordStorageId);
+    std::erase_if(partitions[id], [](const auto& entry) {
+      return entry.first.starts_with(topology::kChangeLogKeyPrefix);
+    });
   }
   for (const auto& [table_id, table] : catalog.tables()) {
     std::vector<Row> rows;

@@ -1,0 +1,118 @@
+#include "archive/base_copy.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "archive/log_object.h"
+#include "base/errors.h"
+#include "replication/partition_scan.h"
+#include "storage/write_batch.h"
+
+namespace twinleaf::archive {
+namespace {
+
+std::string MakeFileName(const BaseCopy& copy) {
+  return fmt::format("copy-{}-{}-{}-{}-{}", copy.partition, copy.timeline, copy.position.epoch,
+                     copy.position.lsn, copy.wall_time);
+}
+
+// Also accepts the name of a partial file.
+std::optional<BaseCopy> ParseFileName(const std::string& name) {
+  const std::vector<std::string> fields = absl::StrSplit(name.substr(0, name.find('.')), '-');
+  BaseCopy copy;
+  const bool is_valid = fields.size() == 6 && fields[0] == "copy" &&
+                        absl::SimpleAtoi(fields[1], &copy.partition) &&
+                        absl::SimpleAtoi(fields[2], &copy.timeline) &&
+                        absl::SimpleAtoi(fields[3], &copy.position.epoch) &&
+                        absl::SimpleAtoi(fields[4], &copy.position.lsn) &&
+                        absl::SimpleAtoi(fields[5], &copy.wall_time);
+  return is_valid ? std::optional(copy) : std::nullopt;
+}
+
+Status DeleteEarlierCopies(const Location& location, const BaseCopy& latest, io::Disk& disk) {
+  TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location.ListDirectory(""));
+  for (const std::string& name : names) {
+    const std::optional<BaseCopy> copy = ParseFileName(name);
+    if (copy.has_value() && copy->partition == latest.partition && *copy < latest) {
+      TL_RETURN_IF_ERROR(disk.RemoveFile(location.GetPath(name)));
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<std::map<PartitionId, BaseCopy>> ListBaseCopies(const Location& location) {
+  std::map<PartitionId, BaseCopy> copies;
+  TL_RETURN_IF_ERROR(location.RunOnWorker([&](io::Disk&) -> Status {
+    TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location.ListDirectory(""));
+    for (const std::string& name : names) {
+      const std::optional<BaseCopy> copy = ParseFileName(name);
+      if (copy.has_value() && MakeFileName(*copy) == name && *copy > copies[copy->partition]) {
+        copies[copy->partition] = *copy;
+      }
+    }
+    return OkStatus();
+  }));
+  return copies;
+}
+
+// The file has a block with the metadata, blocks with rows, and an empty block.
+Status WriteBaseCopy(const Location& location, const BaseCopy& copy, storage::RowStore& store,
+                     absl::FunctionRef<Status(size_t)> pace) {
+  replication::PartitionScan scan(store, copy.partition);
+  const std::string name = MakeFileName(copy);
+  std::unique_ptr<io::File> file;
+  uint64_t file_size = 0;
+  TL_RETURN_IF_ERROR(location.RunOnWorker([&](io::Disk&) -> Status {
+    TL_ASSIGN_OR_RETURN(file, location.CreatePartialFile(name));
+    return WriteBlock(scan.metadata(), *file, file_size);
+  }));
+  while (!scan.is_finished()) {
+    TL_RETURN_IF_ERROR(location.RunOnWorker([&](io::Disk&) -> Status {
+      TL_RETURN_IF_ERROR(scan.ReadChunk());
+      if (!scan.rows().empty()) TL_RETURN_IF_ERROR(WriteBlock(scan.rows(), *file, file_size));
+      // One large sync would delay the log of a leaf on the same disk.
+      return location.is_s3() ? OkStatus() : file->Sync();
+    }));
+    TL_RETURN_IF_ERROR(pace(scan.rows().size()));
+  }
+  return location.RunOnWorker([&](io::Disk& disk) -> Status {
+    TL_RETURN_IF_ERROR(WriteBlock({}, *file, file_size));
+    TL_RETURN_IF_ERROR(location.PublishFile(name, *file));
+    return DeleteEarlierCopies(location, copy, disk);
+  });
+}
+
+StatusOr<storage::Metadata> ReadBaseCopy(const Location& location, const BaseCopy& copy,
+                                         storage::PartitionLoader& loader) {
+  const std::string name = MakeFileName(copy);
+  storage::Metadata metadata;
+  std::unique_ptr<io::File> file;
+  uint64_t offset = 0;
+  Status status = location.RunOnWorker([&](io::Disk& disk) -> Status {
+    TL_ASSIGN_OR_RETURN(file, disk.OpenFile(location.GetPath(name), io::Disk::OpenMode::kExisting));
+    TL_ASSIGN_OR_RETURN(const std::string batch, ReadBlock(*file, offset));
+    storage::VisitMutations(
+        batch, [&](const storage::Mutation& entry) { metadata.emplace(entry.key, entry.value); });
+    return OkStatus();
+  });
+  for (bool has_rows = true; has_rows && status.ok();) {
+    status = location.RunOnWorker([&](io::Disk&) -> Status {
+      TL_ASSIGN_OR_RETURN(const std::string rows, ReadBlock(*file, offset));
+      has_rows = !rows.empty();
+      return has_rows ? loader.AddRows(rows) : OkStatus();
+    });
+  }
+  if (status.ok()) return metadata;
+  return MakeError(GetErrorCode(status), "cannot load {}: {}", name, GetMessage(status));
+}
+
+}  // namespace twinleaf::archive

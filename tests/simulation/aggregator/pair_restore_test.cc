@@ -1,0 +1,205 @@
+// FORCE restores the partitions of a lost pair from the log archive, while the others serve.
+
+#include <algorithm>
+#include <string>
+
+#include "catalog/catalog.h"
+#include "tests/simulation/aggregator/log_archive_fixture.h"
+#include "tests/simulation/harness/stored_entries.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedNode;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class PairRestoreTest : public LogArchiveFixture {
+ protected:
+  void StartBank(int leaf_count = 4, uint64_t witness_log_limit = 0) {
+    StartArchivedCluster(
+        {.aggregator_count = 5, .leaf_count = leaf_count, .witness_log_limit = witness_log_limit});
+    first_leaf_ = &cluster_->GetPrimary(0);
+    second_leaf_ = cluster_->FindPartner(*first_leaf_);
+    CreateBank();
+    InsertTransfers(-100);
+  }
+
+  void InsertTransfers(int first_id) {
+    Execute(fmt::format(
+        "INSERT INTO transfers WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r "
+        "WHERE n < 99) SELECT {} + n, 0, 0, n FROM r",
+        first_id));
+  }
+
+  int64_t CountBaseCopies() {
+    return std::ranges::count_if(bucket_->disk().ListFiles(), [](const std::string& path) {
+      return path.find("/copy-") != std::string::npos;
+    });
+  }
+
+  void WaitForBaseCopies() {
+    ASSERT_TRUE(cluster_->WaitUntil([this] { return CountBaseCopies() == 8; }));
+    cluster_->RunFor(100ms);
+  }
+
+  void LosePair() {
+    first_leaf_->Kill();
+    second_leaf_->Kill();
+    cluster_->RunFor(3s);
+  }
+
+  std::string MakeForceStatement() const {
+    return fmt::format("REMOVE LEAF '{}', '{}' FORCE", first_leaf_->name(), second_leaf_->name());
+  }
+
+  void ExpectConsistentIndexes() {
+    cluster_->RunFor(5s);  // The master deletes the former rows meanwhile.
+    const catalog::CatalogPointer catalog = catalog::Catalog::Decode(GetState().catalog()).value();
+    const auto check = [&](access::DataClient& client) {
+      return simulation::CheckStoredEntries(client, *catalog);
+    };
+    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), check), OkStatus());
+  }
+
+  // The repair must not convert the former rows again, of which some have been deleted since.
+  void ExpectStaleCopyToLoseNothing() {
+    second_leaf_->Kill();
+    cluster_->RunFor(3s);
+    InsertTransfers(0);
+    Execute("UPDATE transfers SET id = id + 1000 WHERE id < 0");
+    Execute("ALTER TABLE transfers DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
+    Execute("DELETE FROM transfers WHERE amount < 50");
+    const std::string rows = Query("SELECT * FROM transfers ORDER BY id");
+    cluster_->RunFor(2s);
+    first_leaf_->Kill();
+    // With one witness lost and another restarted, the stale copy needs FORCE.
+    const topology::Partition partition = GetState().partitions(0);
+    SimulatedNode& witness = *cluster_->FindNode(partition.witness_ids(0));
+    SimulatedNode& restarted_witness = *cluster_->FindNode(partition.witness_ids(1));
+    witness.Kill();
+    restarted_witness.Kill();
+    cluster_->StartNode(restarted_witness);
+    cluster_->StartNode(*second_leaf_);
+    cluster_->RunFor(15s);
+    client_ = Connect(4);
+    Execute(fmt::format("REMOVE AGGREGATOR '{}'", witness.name()));
+    Execute(fmt::format("REMOVE LEAF '{}' FORCE", first_leaf_->name()));
+    EXPECT_NE(GetState().partitions(0).loss_epoch(), 0);
+    EXPECT_EQ(Query("SELECT * FROM transfers ORDER BY id"), rows);
+    ExpectConsistentIndexes();
+  }
+
+  SimulatedNode* first_leaf_ = nullptr;
+  SimulatedNode* second_leaf_ = nullptr;
+};
+
+TEST_F(PairRestoreTest, LosesOnlyTheLastSecondsAndReportsEachCutTransaction) {
+  StartBank();
+  StartTransfers(60ms);
+  WaitForBaseCopies();
+  Execute("CREATE TABLE parts (id INT PRIMARY KEY)");
+  for (int id = 0; id < 270; id += 10) {
+    cluster_->RunFor(100ms);
+    Execute(fmt::format("INSERT INTO parts SELECT {} + amount FROM transfers WHERE id < -90", id));
+  }
+  const Duration loss_time = cluster_->now();
+  LosePair();
+  StopTransfers();
+  Execute(MakeForceStatement());
+  int lost_count = 0;
+  for (const auto& [id, time] : acknowledgement_times_) {
+    if (Query(fmt::format("SELECT COUNT(*) FROM transfers WHERE id = {}", id)) == "1") continue;
+    ++lost_count;
+    ASSERT_LT(loss_time - time, 1100ms) << id;
+  }
+  EXPECT_GT(lost_count, 0);
+  EXPECT_THAT(Query("SELECT kind FROM information_schema.data_loss"),
+              testing::AllOf(HasSubstr("cut_transactions"), testing::Not(HasSubstr("log_gap"))));
+  const std::string incomplete_ids = Query(
+      "SELECT CONCAT('`id` = ', id) FROM parts WHERE id DIV 10 IN (SELECT id DIV 10 FROM parts "
+      "GROUP BY 1 HAVING COUNT(*) < 10) ORDER BY id");
+  EXPECT_THAT(incomplete_ids, StartsWith("`id` = "));
+  EXPECT_EQ(Query("SELECT row_key FROM twinleaf_recovery.force_1 WHERE table_name = 'parts' AND "
+                  "outcome = 'cut' ORDER BY 1"),
+            incomplete_ids);
+  ExpectConsistentIndexes();
+  EXPECT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+}
+
+TEST_F(PairRestoreTest, NewLeavesReplaceTheOnlyPairRepeatedly) {
+  StartBank(/*leaf_count=*/2);
+  Execute("BACKUP DATABASE shop TO 's3://bucket/base'");
+  WaitForBaseCopies();
+  const int64_t time = ReadTime();
+  for (const int first_id : {0, 100}) {
+    InsertTransfers(first_id);
+    cluster_->RunFor(6s);
+    LosePair();
+    const std::string statement = MakeForceStatement();
+    EXPECT_THAT(Query(statement), HasSubstr("no running member can restore it"));
+    for (SimulatedNode** leaf : {&first_leaf_, &second_leaf_}) {
+      *leaf = &cluster_->AddLeaf(/*is_spare=*/false);
+      cluster_->StartNode(**leaf);
+    }
+    cluster_->RunFor(5s);
+    Execute(statement);
+    EXPECT_EQ(Query("SELECT COUNT(*) FROM transfers"), std::to_string(200 + first_id));
+  }
+  cluster_->RunFor(6s);
+  EXPECT_EQ(CountBaseCopies(), 8);
+  EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("has a gap after"));
+  EXPECT_EQ(RestoreCopy(time), "OK 104");
+}
+
+TEST_F(PairRestoreTest, WaitsForTheBucketAndOutlastsRestarts) {
+  StartBank();
+  WaitForBaseCopies();
+  // The log then has loaded runs and their ingestion.
+  Execute("BACKUP DATABASE shop TO 's3://bucket/base'");
+  Execute("RESTORE TABLE transfers AS loaded FROM 's3://bucket/base'");
+  Execute("UPDATE transfers SET id = -id");
+  cluster_->RunFor(2s);
+  LosePair();
+  bool is_forced = false;
+  cluster_->AddMapListener([&](const topology::ClusterMap& map) {
+    if (!is_forced && map.GetPartition(0).loss_epoch() != 0) {
+      is_forced = true;
+      bucket_->SetReachable(false);
+    }
+  });
+  client_->SendQuery(MakeForceStatement());
+  cluster_->RunFor(3s);
+  ASSERT_TRUE(is_forced);
+  EXPECT_THAT(Connect(0)->Query("SELECT COUNT(*) FROM transfers"), StartsWith("ERROR 1213"));
+  cluster_->GetPrimary(0).LosePower();
+  cluster_->StartNode(cluster_->GetPrimary(0));
+  bucket_->SetReachable(true);
+  EXPECT_THAT(client_->ReadAnswer(), StartsWith("OK"));
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "100,5050");
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM loaded"), "100,-5050");
+  ExpectConsistentIndexes();
+}
+
+TEST_F(PairRestoreTest, StaleCopyGetsTheArchivedWritesOfItsLostPartner) {
+  StartBank();
+  WaitForBaseCopies();
+  ExpectStaleCopyToLoseNothing();
+}
+
+TEST_F(PairRestoreTest, StaleCopyGetsTheWitnessedWritesOfItsLostPartner) {
+  StartBank(/*leaf_count=*/4, replication::kDefaultWitnessLogLimit);
+  Execute("SET GLOBAL log_archive = ''");
+  ExpectStaleCopyToLoseNothing();
+}
+
+TEST_F(PairRestoreTest, IsRefusedWithoutABaseCopy) {
+  StartBank();
+  ASSERT_EQ(CountBaseCopies(), 0);
+  LosePair();
+  EXPECT_THAT(Query(MakeForceStatement()), HasSubstr("no running leaf has a copy of partition"));
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
