@@ -1,20 +1,22 @@
 """Measures the binary log: its cost, its lag, its pause at a failover and the rate of one stream.
 
-Run `make build` first, then `/usr/bin/python3 -m bench.binary_log` from the repository's root, with
-mysqlbinlog on the PATH.
+Run `make build` first, then `/usr/bin/python3 -m bench.binary_log` from the repository's root.
 """
 
 from __future__ import annotations
 
 import argparse
 import itertools
+import signal
 import struct
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
-from tests.cluster.binary_log.replica import get_position, read_log
+from tests.cluster.binary_log.replica import get_position
 from tests.cluster.harness import BUILD_DIRECTORY, Cluster, Marketplace, query
 
 GTID_EVENT = 33
@@ -23,21 +25,28 @@ ROWS_PER_UPDATE = 10
 UPDATE_COUNT = 100_000
 
 
+def read_events(cluster: Cluster, file_name: str, offset: int, server_id: int) -> Iterator[bytes]:
+    """With a `server_id` of 0, the events end at the present."""
+    connection: Any = cluster.connect(2)
+    with connection:
+        query(connection, "SET @source_binlog_checksum = 'CRC32', @source_heartbeat_period = 1e8")
+        request = struct.pack("<IHI", offset, 0, server_id) + file_name.encode()
+        connection._execute_command(BINLOG_DUMP_COMMAND, request)
+        while not (packet := connection._read_packet()).is_eof_packet():
+            yield packet.get_all_data()[1:]
+
+
 def follow_log(cluster: Cluster, seconds: float) -> list[tuple[float, float]]:
     """Returns the arrival time and the lag of each transaction of the next `seconds`."""
     samples = []
-    connection = cluster.connect(2)
-    query(connection, "SET @source_binlog_checksum = 'CRC32', @source_heartbeat_period = 1e8")
-    file_name, offset, _ = get_position(connection)
-    request = struct.pack("<IHI", offset, 0, 1) + file_name.encode()
-    connection._execute_command(BINLOG_DUMP_COMMAND, request)  # type: ignore[attr-defined]
+    with cluster.connect() as connection:
+        file_name, offset, _ = get_position(connection)
     start = time.time()
-    while time.time() < start + seconds:
-        event = connection._read_packet().get_all_data()[1:]  # type: ignore[attr-defined]
+    events = read_events(cluster, file_name, offset, server_id=1)
+    for event in itertools.takewhile(lambda _: time.time() < start + seconds, events):
         # The first seconds include the computation of the file up to the start position.
         if event[4] == GTID_EVENT and (now := time.time()) > start + 2:
             samples.append((now, now - int.from_bytes(event[61:68], "little") / 1e6))
-    connection.close()
     return samples
 
 
@@ -45,29 +54,34 @@ def measure_cost(cluster: Cluster, marketplace: Marketplace) -> None:
     with cluster.connect() as connection:
         for setting in ("OFF", "ON"):
             query(connection, f"SET GLOBAL log_bin = {setting}")
-            report = marketplace.run("--connections=256", "--duration=8", "--warmup=2")
+            report = marketplace.run("--connections=256", "--duration=5", "--warmup=1")
             print(f"log_bin={setting}: {report['statements_per_second']:.0f} statements/s")
 
 
-def measure_lag(cluster: Cluster, marketplace: Marketplace, killed_leaf: str | None) -> None:
+def measure_lag(
+    cluster: Cluster,
+    marketplace: Marketplace,
+    leaf: str | None,
+    signal_number: int = signal.SIGKILL,
+) -> None:
     run = marketplace.start_run("--connections=256", "--rate=20000", "--duration=600")
     with ThreadPoolExecutor() as executor:
-        result = executor.submit(follow_log, cluster, 10)
-        if killed_leaf:
-            time.sleep(4)
-            cluster.kill_node(killed_leaf)
+        result = executor.submit(follow_log, cluster, 7)
+        if leaf:
+            time.sleep(3)
+            cluster.signal_node(leaf, signal_number)
         samples = result.result()
     marketplace.finish_run(run, interrupt=True)
     lags = sorted(lag for _, lag in samples)
     pause = max(later[0] - earlier[0] for earlier, later in itertools.pairwise(samples))
     print(
-        f"killed={killed_leaf}: {len(lags)} transactions, lag p50 {lags[len(lags) // 2]:.3f} s,"
+        f"failed leaf {leaf}: {len(lags)} transactions, lag p50 {lags[len(lags) // 2]:.3f} s,"
         f" p99 {lags[len(lags) * 99 // 100]:.3f} s, longest pause {pause:.3f} s"
     )
 
 
-def measure_rate(cluster: Cluster, output_directory: str) -> None:
-    """Times mysqlbinlog on a backlog of updates."""
+def measure_rate(cluster: Cluster) -> None:
+    """Times a reader on a backlog of updates."""
 
     def update_rows(client_index: int) -> None:
         with cluster.connect(client_index % 3) as client:
@@ -89,7 +103,8 @@ def measure_rate(cluster: Cluster, output_directory: str) -> None:
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(update_rows, range(16)))
     start = time.monotonic()
-    read_log(cluster.mysql_ports[2], file_name, "--raw", f"--result-file={output_directory}/")
+    events = read_events(cluster, file_name, 4, server_id=0)
+    assert sum(event[4] == GTID_EVENT for event in events) == UPDATE_COUNT
     rate = UPDATE_COUNT * ROWS_PER_UPDATE / (time.monotonic() - start)
     print(f"one stream: {rate:.0f} rows/s")
 
@@ -104,10 +119,12 @@ def main() -> None:
     ):
         marketplace = Marketplace(cluster, scale=5)
         marketplace.load()
-        measure_rate(cluster, directory)
+        measure_rate(cluster)
         measure_cost(cluster, marketplace)
         measure_lag(cluster, marketplace, None)
         measure_lag(cluster, marketplace, "leaf-1")
+        measure_lag(cluster, marketplace, "leaf-3", signal.SIGSTOP)
+        cluster.kill_node("leaf-3")
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@
 #include "aggregator/connection/connection_memory.h"
 #include "aggregator/metadata.h"
 #include "aggregator/peer_service.h"
+#include "aggregator/replication/channel_runner.h"
 #include "aggregator/server_state.h"
 #include "aggregator/session/user_locks.h"
 #include "aggregator/statements/statement_cache.h"
@@ -127,6 +128,7 @@ class SqlThread {
              GetMetadata()->global_variables.settings().binary_log_retention_seconds);
        },
        [this](Duration lag) { statistics_->binary_log_index_lag.Record(lag); }}};
+  ChannelRunner channel_runner_{this};
 };
 
 }  // namespace twinleaf::aggregator

@@ -36,6 +36,7 @@ class GtidSet {
   uint64_t FindFirstMissingNumber(const std::string& uuid) const;
   // Returns zero if the set has no number of `uuid`.
   uint64_t GetLastNumber(const std::string& uuid) const;
+  bool operator==(const GtidSet&) const = default;
   bool empty() const { return ranges_.empty(); }
 
  private:

@@ -17,12 +17,6 @@ namespace {
 
 using mysql::FieldType;
 
-// Only the binary log has the types with fractional seconds.
-constexpr uint8_t kTimestampTypeCode = 17;
-constexpr uint8_t kDateTimeTypeCode = 18;
-constexpr uint8_t kTimeTypeCode = 19;
-constexpr int kMicrosecondBitCount = 24;
-
 // Returns the bytes of an integer, YEAR, BIT, ENUM or SET.
 size_t GetIntegerSize(const DataType& type) {
   switch (type.id) {
@@ -39,10 +33,6 @@ size_t GetIntegerSize(const DataType& type) {
     default:
       return static_cast<size_t>(type.id) - static_cast<size_t>(TypeId::kTinyInt) + 1;
   }
-}
-
-uint32_t GetMaxStringSize(const DataType& type) {
-  return type.length * GetCollationInfo(type.collation).max_bytes_per_character;
 }
 
 size_t GetLengthFieldSize(const DataType& type) {
@@ -103,24 +93,32 @@ int64_t PackTime(int64_t microseconds) {
   return microseconds < 0 ? -packed : packed;
 }
 
+absl::InlinedVector<std::pair<int, size_t>, 4> ListDecimalGroups(int precision, int scale) {
+  constexpr int kMaxDigitCount = 9;
+  constexpr size_t kSizes[] = {0, 1, 1, 2, 2, 3, 3, 4, 4, 4};
+  absl::InlinedVector<std::pair<int, size_t>, 4> groups;
+  const auto add_group = [&](int digit_count) {
+    if (digit_count > 0) groups.emplace_back(digit_count, kSizes[digit_count]);
+  };
+  const int integer_digit_count = precision - scale;
+  add_group(integer_digit_count % kMaxDigitCount);
+  for (int i = integer_digit_count / kMaxDigitCount + scale / kMaxDigitCount; i > 0; --i) {
+    add_group(kMaxDigitCount);
+  }
+  add_group(scale % kMaxDigitCount);
+  return groups;
+}
+
 void WritePackedDecimal(const Decimal& number, int precision, int scale, ByteWriter& writer) {
-  constexpr int kGroupDigitCount = 9;
-  constexpr size_t kGroupSizes[] = {0, 1, 1, 2, 2, 3, 3, 4, 4, 4};
   std::string digits = number.Rescale(scale).GetDigits();
   digits.insert(0, precision - std::min<size_t>(precision, digits.size()), '0');
   const size_t start = writer.output()->size();
   auto digit = digits.begin();
-  const auto write_group = [&](int digit_count) {
+  for (const auto& [digit_count, size] : ListDecimalGroups(precision, scale)) {
     uint64_t group = 0;
     for (int i = 0; i < digit_count; ++i) group = 10 * group + (*digit++ - '0');
-    WriteBigEndian(number.is_negative() ? ~group : group, kGroupSizes[digit_count], writer);
-  };
-  const int integer_digit_count = precision - scale;
-  write_group(integer_digit_count % kGroupDigitCount);
-  for (int i = integer_digit_count / kGroupDigitCount + scale / kGroupDigitCount; i > 0; --i) {
-    write_group(kGroupDigitCount);
+    WriteBigEndian(number.is_negative() ? ~group : group, size, writer);
   }
-  write_group(scale % kGroupDigitCount);
   (*writer.output())[start] ^= '\x80';
 }
 

@@ -1,7 +1,10 @@
 #ifndef TWINLEAF_BINLOG_COLUMN_ENCODING_H_
 #define TWINLEAF_BINLOG_COLUMN_ENCODING_H_
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
+#include <utility>
 
 #include "base/bytes.h"
 #include "types/data_type.h"
@@ -9,6 +12,21 @@
 
 // Columns and values in the form of MySQL's row events.
 namespace twinleaf::binlog {
+
+// Only the binary log has the types with fractional seconds.
+inline constexpr uint8_t kTimestampTypeCode = 17;
+inline constexpr uint8_t kDateTimeTypeCode = 18;
+inline constexpr uint8_t kTimeTypeCode = 19;
+
+inline constexpr int kMicrosecondBitCount = 24;
+
+// Returns the bytes that a CHAR or VARCHAR can have.
+inline uint32_t GetMaxStringSize(const DataType& type) {
+  return type.length * GetCollationInfo(type.collation).max_bytes_per_character;
+}
+
+// Returns the number of digits and the size of each group of a stored DECIMAL.
+absl::InlinedVector<std::pair<int, size_t>, 4> ListDecimalGroups(int precision, int scale);
 
 // Writes the type code of a table map event to `types`, and its parameters to `parameters`.
 void WriteColumnType(const DataType& type, ByteWriter& types, ByteWriter& parameters);

@@ -18,21 +18,11 @@ constexpr uint8_t kPostHeaderSizes[] = {0,  13, 0,  8,  0,  0,  0, 0,  4,  0, 4,
 constexpr std::string_view kWriterVersion = "8.0.36-Twinleaf";
 constexpr uint32_t kWriterVersionNumber = 80036;
 
-enum class StatusVariable : uint8_t {
-  kFlags = 0,
-  kSqlMode = 1,
-  kCharacterSets = 4,
-  kTimeZone = 5,
-  kExplicitDefaultsForTimestamp = 16,
-  kDefaultUtf8mb4Collation = 18,
-};
-
 std::string EncodeStatusVariables() {
-  constexpr uint32_t kNoForeignKeyChecks = 1U << 26;
   std::string bytes;
   ByteWriter writer(&bytes);
   writer.WriteFixed(StatusVariable::kFlags);
-  writer.WriteFixed(kNoForeignKeyChecks);
+  writer.WriteFixed(kQuerySkipsForeignKeys);
   writer.WriteFixed(StatusVariable::kSqlMode);
   writer.WriteFixed<uint64_t>(0);
   writer.WriteFixed(StatusVariable::kCharacterSets);  // Of the client, connection and server.
@@ -64,9 +54,11 @@ void WriteEvent(const EventHeader& header, const Event& event, ByteWriter& write
   writer.WriteFixed<uint16_t>(header.is_artificial ? kArtificialFlag : 0);
   writer.WriteRaw(event.body);
   if (!header.has_checksum) return;
-  const std::string_view bytes = std::string_view(*writer.output()).substr(start);
-  writer.WriteFixed<uint32_t>(
-      crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size()));
+  writer.WriteFixed(ComputeCrc32(std::string_view(*writer.output()).substr(start)));
+}
+
+uint32_t ComputeCrc32(std::string_view bytes) {
+  return crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
 }
 
 void WriteLittleEndian(uint64_t value, size_t size, ByteWriter& writer) {

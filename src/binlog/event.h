@@ -27,6 +27,20 @@ enum class EventType : uint8_t {
   kPreviousGtids = 35,
 };
 
+// The settings of a session that precede the text of a kQuery event.
+enum class StatusVariable : uint8_t {
+  kFlags = 0,
+  kSqlMode = 1,
+  kCharacterSets = 4,
+  kTimeZone = 5,
+  kExplicitDefaultsForTimestamp = 16,
+  kDefaultUtf8mb4Collation = 18,
+};
+
+// The flags for foreign_key_checks = 0, of StatusVariable::kFlags and of a row event.
+inline constexpr uint32_t kQuerySkipsForeignKeys = 1U << 26;
+inline constexpr uint16_t kRowsSkipForeignKeys = 2;
+
 inline constexpr size_t kEventHeaderSize = 19;
 inline constexpr size_t kChecksumSize = 4;
 // The offset of a file's first event, which follows a magic number.
@@ -48,6 +62,13 @@ struct EventHeader {
 };
 
 void WriteEvent(const EventHeader& header, const Event& event, ByteWriter& writer);
+
+uint32_t ComputeCrc32(std::string_view bytes);
+
+// The first bit of `bitmap` is the lowest of its first byte.
+inline void SetBit(size_t index, std::string& bitmap) {
+  bitmap[index / 8] = static_cast<char>(bitmap[index / 8] | 1 << index % 8);
+}
 
 // Writes the low `size` bytes of `value`.
 void WriteLittleEndian(uint64_t value, size_t size, ByteWriter& writer);

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <chrono>
 #include <utility>
-#include <vector>
 
 #include "base/errors.h"
 #include "base/errors_binlog.h"
+#include "binlog/assignment.h"
 #include "binlog/file_reader.h"
 #include "topology/change_log_state.h"
 
@@ -70,24 +70,7 @@ Indexer::Indexer(const ddl::Resources& resources, LeafClient& leaves,
       leaves_(leaves),
       scheduler_(scheduler),
       callbacks_(std::move(callbacks)) {
-  const auto schedule_start = [this] {
-    if (!start_timer_.is_pending()) start_timer_.Start(0s, [this] { StartAssignedStreams(); });
-  };
-  schedule_start();
-  resources.control_client->AddMapListener(schedule_start);
-}
-
-bool Indexer::IsAssigned(uint32_t stream_index) const {
-  std::vector<const topology::Node*> nodes;
-  for (const topology::Node& node : resources_.control_client->GetMap()->state().nodes()) {
-    if (node.role() == topology::Node::AGGREGATOR && !node.is_down()) nodes.push_back(&node);
-  }
-  if (nodes.empty()) return false;
-  const topology::Node& node = *nodes[stream_index % nodes.size()];
-  // Thread 0 runs the schema jobs, so it is the last choice.
-  const auto thread =
-      static_cast<ShardIndex>((stream_index / nodes.size() + 1) % std::max(node.shard_count(), 1U));
-  return resources_.transport->GetLocalEndpoint() == rpc::Endpoint{node.id(), thread};
+  RunAfterMapChanges(*resources.control_client, start_timer_, [this] { StartAssignedStreams(); });
 }
 
 void Indexer::StartAssignedStreams() {
@@ -96,7 +79,7 @@ void Indexer::StartAssignedStreams() {
   assigned_indexes_.clear();
   for (uint32_t index = 0; log.start_timestamp() != 0 && index <= log.parallel_stream_count();
        ++index) {
-    if (!IsAssigned(index)) continue;
+    if (!IsAssignedToThread(resources_, index)) continue;
     assigned_indexes_.insert(index);
     if (!running_indexes_.insert(index).second) continue;
     fibers_.Start([this, index] {

@@ -27,7 +27,6 @@ class Indexer {
           Callbacks callbacks);
 
  private:
-  bool IsAssigned(uint32_t stream_index) const;
   void StartAssignedStreams();
   void IndexStreamWithRetries(uint32_t stream_index);
   Status IndexStream(const Stream& stream);

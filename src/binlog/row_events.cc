@@ -27,11 +27,6 @@ void WriteName(std::string_view name, ByteWriter& writer) {
   writer.output()->append(name).push_back('\0');
 }
 
-// Sets a bit of the bitmap at `offset`, in which the first bit is the lowest of its byte.
-void SetBit(size_t offset, size_t index, std::string& bytes) {
-  bytes[offset + index / 8] = static_cast<char>(bytes[offset + index / 8] | 1 << index % 8);
-}
-
 void WriteMembers(const DataType& type, ByteWriter writer) {
   WritePackedInteger(type.members->size(), writer);
   for (const std::string& member : *type.members) {
@@ -63,7 +58,7 @@ TableEncoder::TableEncoder(catalog::TablePointer table)
   for (size_t i = 0; i < visible_positions_.size(); ++i) {
     const DataType& type = table_->columns[visible_positions_[i]].type;
     WriteColumnType(type, writer, parameter_writer);
-    if (type.nullable) SetBit(0, i, nullability);
+    if (type.nullable) SetBit(i, nullability);
   }
   WritePackedString(parameters, writer);
   writer.WriteRaw(nullability);
@@ -99,7 +94,7 @@ void TableEncoder::WriteOptionalMetadata(ByteWriter& writer) const {
     if (!type.IsNumeric() || type.id == TypeId::kBit) continue;
     fields[kSignedness].resize(numeric_count / 8 + 1);
     // This bitmap starts with the highest bit of each byte.
-    if (type.is_unsigned) SetBit(0, numeric_count ^ 7, fields[kSignedness]);
+    if (type.is_unsigned) SetBit(numeric_count ^ 7, fields[kSignedness]);
     ++numeric_count;
   }
   if (!table_->HasHiddenKey()) {
@@ -126,7 +121,7 @@ Status TableEncoder::EncodeRow(std::string_view stored_row, Row* row, std::strin
   for (size_t i = 0; i < visible_positions_.size(); ++i) {
     const uint32_t position = visible_positions_[i];
     if ((*row)[position].is_null()) {
-      SetBit(0, i, *image);
+      SetBit(i, *image);
     } else {
       WriteColumnValue((*row)[position], table_->columns[position].type, writer);
     }
@@ -143,8 +138,6 @@ bool TableEncoder::ChangesUniqueKey(RowView old_row, RowView new_row) const {
 Event TableEncoder::MakeRowsEvent(EventType type, std::string_view images,
                                   bool ends_statement) const {
   constexpr uint16_t kEndsStatement = 1;
-  // The events include the rows of cascades, and have no order among tables.
-  constexpr uint16_t kNoForeignKeyChecks = 2;
   constexpr uint16_t kEmptyExtraDataSize = 2;
   constexpr size_t kMaxFixedSize = 13;
   const size_t bitmaps_size =
@@ -153,7 +146,8 @@ Event TableEncoder::MakeRowsEvent(EventType type, std::string_view images,
   event.body.reserve(kMaxFixedSize + bitmaps_size + images.size());
   ByteWriter writer(&event.body);
   WriteTableId(writer);
-  writer.WriteFixed<uint16_t>(kNoForeignKeyChecks | (ends_statement ? kEndsStatement : 0));
+  // The events include the rows of cascades, and have no order among tables.
+  writer.WriteFixed<uint16_t>(kRowsSkipForeignKeys | (ends_statement ? kEndsStatement : 0));
   writer.WriteFixed(kEmptyExtraDataSize);
   WritePackedInteger(visible_positions_.size(), writer);
   event.body.append(bitmaps_size, '\xff').append(images);
@@ -215,7 +209,7 @@ std::vector<Event> RowEventBuilder::TakeEvents(uint64_t transaction_id) {
   for (auto& [key, group] : std::exchange(groups_, {})) {
     events.push_back(group.table->table_map_event());
     for (std::string& chunk : group.chunks) {
-      const std::string images = std::move(chunk);
+      const std::string images = std::exchange(chunk, {});
       events.push_back(group.table->MakeRowsEvent(kTypesByPhase[static_cast<size_t>(key.first)],
                                                   images, &chunk == &group.chunks.back()));
     }

@@ -26,6 +26,10 @@ using introspection::TableElement;
 using sql::QuoteIdentifier;
 using Clauses = std::vector<std::string>;
 
+bool IsOmitted(std::string_view database) {
+  return ddl::IsInternalName(database) || database == kReplicationDatabase;
+}
+
 template <typename Object>
 std::string QualifyName(const Object& object) {
   return QuoteIdentifier(object.database) + "." + QuoteIdentifier(object.name);
@@ -145,7 +149,7 @@ class StatementCollector {
     std::vector<TablePointer> created_tables;
     for (const auto& [id, table] : new_.tables()) {
       const TablePointer old_table = FindVisibleTable(old_, id);
-      if (old_table == table || ddl::IsInternalName(table->database)) continue;
+      if (old_table == table || IsOmitted(table->database)) continue;
       if (old_table == nullptr) {
         created_tables.push_back(table);
         continue;
@@ -167,7 +171,7 @@ class StatementCollector {
 
  private:
   void AddStatement(const std::string& database, std::string text) {
-    if (!ddl::IsInternalName(database)) statements_.push_back({database, std::move(text)});
+    if (!IsOmitted(database)) statements_.push_back({database, std::move(text)});
   }
 
   void AddDatabaseStatement(const catalog::Database& database) {
@@ -263,7 +267,7 @@ class StatementCollector {
 
 TablePointer FindVisibleTable(const Catalog& catalog, TableId id) {
   const TablePointer table = catalog.FindTable(id);
-  return table == nullptr || ddl::IsInternalName(table->database) ? nullptr : table;
+  return table == nullptr || IsOmitted(table->database) ? nullptr : table;
 }
 
 std::vector<SchemaStatement> DescribeSchemaChange(const Catalog& old_catalog,

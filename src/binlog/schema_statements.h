@@ -2,11 +2,15 @@
 #define TWINLEAF_BINLOG_SCHEMA_STATEMENTS_H_
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "catalog/catalog.h"
 
 namespace twinleaf::binlog {
+
+// Holds the progress of replication from other servers. The binary log omits it.
+inline constexpr std::string_view kReplicationDatabase = "twinleaf_replication";
 
 struct SchemaStatement {
   std::string database;  // The default database.

@@ -44,6 +44,10 @@ std::vector<std::string> MakeClusterMapSeeds();
 void FuzzLogRecovery(std::string_view input);
 std::vector<std::string> MakeLogSeeds();
 
+// binary_log_target.cc
+void FuzzBinaryLogInput(std::string_view input);
+std::vector<std::string> MakeBinaryLogSeeds();
+
 // witness_target.cc
 void FuzzWitnessInput(std::string_view input);
 std::vector<std::string> MakeWitnessSeeds();
@@ -57,6 +61,7 @@ inline constexpr Target kTargets[] = {
     {"cluster_map", FuzzClusterMap, MakeClusterMapSeeds},
     {"log_records", FuzzLogRecords, MakeLogRecordSeeds},
     {"log_recovery", FuzzLogRecovery, MakeLogSeeds},
+    {"binary_log", FuzzBinaryLogInput, MakeBinaryLogSeeds},
     {"witness_input", FuzzWitnessInput, MakeWitnessSeeds},
 };
 

@@ -139,6 +139,19 @@ Status SetBinaryLogging(bool is_enabled, Session& session) {
   return OkStatus();
 }
 
+GtidSet GetImportedGtids(const Metadata& metadata) {
+  return GtidSet::Parse(metadata.global_variables.Get(**FindVariable("gtid_purged")).GetString())
+      .value_or(GtidSet());
+}
+
+Status AddImportedGtids(GtidSet gtids, const Metadata& metadata, catalog::CatalogEditor& editor) {
+  gtids.AddSet(GetImportedGtids(metadata));
+  const Value text = Value::String(gtids.Format());
+  TL_RETURN_IF_ERROR(SystemVariables().Set("gtid_purged", text));
+  PutGlobalVariable("gtid_purged", text, editor);
+  return OkStatus();
+}
+
 StatusOr<std::optional<Value>> FindBinaryLogVariable(std::string_view name,
                                                      const topology::ClusterMap& map,
                                                      const Session& session) {

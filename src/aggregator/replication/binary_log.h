@@ -6,12 +6,17 @@
 
 #include "aggregator/connection/client_channel.h"
 #include "aggregator/statements/handlers.h"
+#include "base/gtid_set.h"
 
 // The statements, variables and commands of the binary log. A session reads the global stream,
 // unless its user name ends in "_stream_N". See docs/operations/binary-log.md.
 namespace twinleaf::aggregator {
 
 Status SetBinaryLogging(bool is_enabled, Session& session);
+
+// The transactions of other servers that SET GLOBAL gtid_purged has declared part of the data.
+GtidSet GetImportedGtids(const Metadata& metadata);
+Status AddImportedGtids(GtidSet gtids, const Metadata& metadata, catalog::CatalogEditor& editor);
 
 // Returns nothing unless the binary log determines the variable `name`. It can wait.
 StatusOr<std::optional<Value>> FindBinaryLogVariable(std::string_view name,

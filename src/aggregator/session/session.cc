@@ -115,6 +115,20 @@ void Session::EndCommand(const Status& status) {
   metadata_.reset();
 }
 
+Status Session::CheckServerIsWritable() const {
+  const SessionSettings& global = thread_->GetMetadata()->global_variables.settings();
+  if (!global.is_server_read_only || identity_.is_replication_applier) [[likely]] {
+    return OkStatus();
+  }
+  const bool is_super = CheckPrivileges(*account_, privilege::kSuper).ok();
+  if (is_super && !global.is_server_super_read_only) return OkStatus();
+  // This code is MySQL's ER_OPTION_PREVENTS_STATEMENT.
+  return MakeError(errors::kNoMaster,
+                   "The MySQL server is running with the --{}read-only option so it cannot execute "
+                   "this statement",
+                   is_super ? "super-" : "");
+}
+
 void Session::RestrictToOwnConnections(Privileges privilege, PeerRequest* request) {
   const Status confirmation = ConfirmAccount();
   if (!confirmation.ok()) evaluation_.warnings.Add(confirmation);

@@ -34,6 +34,8 @@ struct Identity {
   // mysqldump takes any error of SHOW TABLES for an empty database, and exits with 0. So its
   // catalog is confirmed by the preceding COM_INIT_DB, whose failure ends the dump.
   bool is_dump_program = false;
+  // It applies the changes of another server, also under super_read_only.
+  bool is_replication_applier = false;
 };
 
 // The settings of the session that a statement keeps from the time at which it was prepared.
@@ -105,6 +107,9 @@ class Session final : public expression::SessionAccess,
   const Metadata& metadata() const { return *metadata_; }
   // Has no privileges if the account has been dropped.
   const Account& account() const { return *account_; }
+  // Fails if read_only or super_read_only forbids this session's writes. Call it after the
+  // statement's admission past table locks, because those variables change under the global lock.
+  Status CheckServerIsWritable() const;
   // Makes `*request` cover only this user's connections, unless the account has `privilege`.
   void RestrictToOwnConnections(Privileges privilege, PeerRequest* request);
   // An administrator logs in without the cluster's confirmation that the account still exists. This

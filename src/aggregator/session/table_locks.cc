@@ -120,6 +120,7 @@ Status TableLocks::AdmitStatement(std::span<const planner::TableUse> uses,
     TL_RETURN_IF_ERROR(CheckOwnLocks(uses, accesses));
     TL_RETURN_IF_ERROR(WaitForOtherSessions(accesses, ComputeDeadline()));
   }
+  if (!uses.empty() && accesses.HasWrites()) TL_RETURN_IF_ERROR(session_->CheckServerIsWritable());
   used_resources_->AddAll(accesses);
   return OkStatus();
 }
@@ -144,7 +145,7 @@ Status TableLocks::AdmitDefinitionChange(std::span<const planner::TableUse> uses
     TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kPollPeriod, deadline));
   }
   ExpectDefinitionChange();
-  return OkStatus();
+  return session_->CheckServerIsWritable();
 }
 
 Status TableLocks::CheckHasOnlyWriteLocks() const {

@@ -215,6 +215,9 @@ Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
             return ExecuteStatement(node, request);
           }
           return RunWithVariableHints(request, [&] { return ExecuteStatement(node, request); });
+        } else if constexpr (std::is_same_v<Node, sql::TableMaintenanceStatement>) {
+          return node.operation == "checksum" ? ChecksumTables(node.tables, request)
+                                              : ExecuteStatement(node, request);
         } else {
           return ExecuteStatement(node, request);
         }

@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_AGGREGATOR_STATEMENTS_HANDLERS_H_
 #define TWINLEAF_AGGREGATOR_STATEMENTS_HANDLERS_H_
 
+#include <vector>
+
 #include "aggregator/connection/result_writer.h"
 #include "aggregator/session/session.h"
 #include "base/status.h"
@@ -38,6 +40,8 @@ Status ExecuteStatement(const sql::TransactionStatement& statement, const Reques
 Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::ShowStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& request);
+
+Status ChecksumTables(const std::vector<sql::TableName>& names, const Request& request);
 
 // Returns the plan that has the columns of the SHOW `statement`, or null if only its execution
 // tells.

@@ -56,7 +56,19 @@ class VariableUpdate {
     }
     if (value->is_null()) return MakeUnsupportedError("NULL as a global value");
     TL_RETURN_IF_ERROR(defaults.Set(*variable, *value));
-    global_values_.emplace_back(variable->name, defaults.Get(*variable));
+    const Value converted = defaults.Get(*variable);
+    if (name == "gtid_purged") {
+      const std::string_view text = converted.GetString();
+      TL_ASSIGN_OR_RETURN(imported_gtids_,
+                          GtidSet::Parse(text.substr(text.starts_with('+') ? 1 : 0)));
+      return OkStatus();
+    }
+    global_values_.emplace_back(variable->name, converted);
+    if (name != "read_only" && name != "super_read_only") return OkStatus();
+    // As in MySQL, super_read_only implies read_only.
+    const bool is_on = converted.GetUint() != 0;
+    global_values_.emplace_back(is_on ? "read_only" : "super_read_only", converted);
+    stops_writes_ |= is_on;
     return OkStatus();
   }
 
@@ -69,13 +81,7 @@ class VariableUpdate {
     if (cluster_change_.has_settings()) TL_RETURN_IF_ERROR(thread.SubmitChange(cluster_change_));
     if (archive_expiry_) TL_RETURN_IF_ERROR(SetLogArchiveExpiry(*archive_expiry_, *session_));
     if (archive_location_) TL_RETURN_IF_ERROR(SetLogArchive(*archive_location_, *session_));
-    if (!global_values_.empty()) {
-      TL_RETURN_IF_ERROR(
-          session_->ChangeCatalog([&](const Metadata&, catalog::CatalogEditor& editor) {
-            for (const auto& [name, value] : global_values_) PutGlobalVariable(name, value, editor);
-            return OkStatus();
-          }));
-    }
+    TL_RETURN_IF_ERROR(StoreGlobalValues());
     if (enables_binary_log_) TL_RETURN_IF_ERROR(SetBinaryLogging(*enables_binary_log_, *session_));
     if (enables_autocommit_ && transaction.IsOpen()) TL_RETURN_IF_ERROR(transaction.Commit());
     session_->variables() = std::move(variables_);
@@ -88,6 +94,29 @@ class VariableUpdate {
   }
 
  private:
+  Status StoreGlobalValues() {
+    if (global_values_.empty() && imported_gtids_.empty()) return OkStatus();
+    // The lock waits for the transactions that have written, so none commits after the change.
+    constexpr auto kLockKind = TableLocks::Kind::kGlobal;
+    TableLocks& locks = session_->table_locks();
+    const bool needs_lock = stops_writes_ && !locks.Holds(kLockKind);
+    if (needs_lock) {
+      if (session_->transaction().IsOpen() || locks.Holds(TableLocks::Kind::kTables))
+        return MakeLockedTablesError();
+      locking::ResourceSet resources;
+      resources.Add(locking::kAllResources, locking::Mode::kRead);
+      TL_RETURN_IF_ERROR(locks.Acquire(kLockKind, resources));
+    }
+    Status status =
+        session_->ChangeCatalog([&](const Metadata& metadata, catalog::CatalogEditor& editor) {
+          for (const auto& [name, value] : global_values_) PutGlobalVariable(name, value, editor);
+          return imported_gtids_.empty() ? OkStatus()
+                                         : AddImportedGtids(imported_gtids_, metadata, editor);
+        });
+    if (needs_lock) locks.Release(kLockKind);
+    return status;
+  }
+
   Status AddSessionValue(sql::VariableScope scope, const VariableDefinition& variable,
                          Value value) {
     const bool is_isolation = variable.name == kIsolationName;
@@ -134,6 +163,8 @@ class VariableUpdate {
   std::optional<access::Isolation> next_isolation_;
   std::optional<bool> next_is_read_only_;
   bool enables_autocommit_ = false;
+  bool stops_writes_ = false;
+  GtidSet imported_gtids_;
   std::optional<bool> enables_binary_log_;
   std::vector<std::pair<std::string_view, Value>> global_values_;
   topology::MapChange cluster_change_;

@@ -158,6 +158,7 @@ TableMaintenanceStatement ReadTableMaintenance(TokenStream& tokens) {
   tokens.AcceptAny({"NO_WRITE_TO_BINLOG", "LOCAL"});
   if (!tokens.Accept("TABLES")) tokens.Expect("TABLE");
   statement.tables = ReadList(tokens, ReadTableName);
+  if (statement.operation == "checksum") tokens.Accept("EXTENDED");
   tokens.RefuseAny({"UPDATE HISTOGRAM", "DROP HISTOGRAM"});
   return statement;
 }
@@ -273,32 +274,16 @@ Statement ReadStatement(TokenStream& tokens) {
     return {KillStatement{is_query, ReadExpression(tokens)}};
   }
   if (tokens.Accept("FLUSH")) return {ReadFlush(tokens)};
-  if (tokens.IsAny({"ANALYZE", "OPTIMIZE", "CHECK"})) return {ReadTableMaintenance(tokens)};
+  if (tokens.IsAny({"ANALYZE", "OPTIMIZE", "CHECK", "CHECKSUM"}))
+    return {ReadTableMaintenance(tokens)};
   if (tokens.IsAny({"BACKUP", "RESTORE"})) return {ReadBackup(tokens)};
   if (tokens.IsAny({"PREPARE", "EXECUTE", "DEALLOCATE PREPARE", "DROP PREPARE"})) {
     return {ReadPrepare(tokens)};
   }
-  tokens.RefuseAny({"CALL",
-                    "XA",
-                    "HANDLER",
-                    "HELP",
-                    "LOAD XML",
-                    "CHECKSUM TABLE",
-                    "REPAIR",
-                    "RENAME USER",
-                    "RESET",
-                    "PURGE",
-                    "CHANGE",
-                    "START",
-                    "STOP",
-                    "INSTALL",
-                    "UNINSTALL",
-                    "SHUTDOWN",
-                    "RESTART",
-                    "SIGNAL",
-                    "GET DIAGNOSTICS",
-                    "BINLOG",
-                    "CLONE",
+  tokens.RefuseAny({"CALL",        "XA",          "HANDLER",         "HELP",      "LOAD XML",
+                    "REPAIR",      "RENAME USER", "RESET",           "PURGE",     "CHANGE",
+                    "START",       "STOP",        "INSTALL",         "UNINSTALL", "SHUTDOWN",
+                    "RESTART",     "SIGNAL",      "GET DIAGNOSTICS", "BINLOG",    "CLONE",
                     "IMPORT TABLE"});
   if (tokens.IsAtEnd()) return {EmptyStatement{}};
   return {ReadDdl(tokens)};

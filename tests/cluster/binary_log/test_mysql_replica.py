@@ -8,6 +8,7 @@ import pytest
 
 from tests.cluster.binary_log.replica import assert_equal_rows, follow_cluster, wait_for_replica
 from tests.cluster.harness import query
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 LARGE_DOCUMENT = json.dumps({"long": "x" * 70_000, "numbers": [1, -70_000, 2**40], "flag": True})
 VALUES_BY_TYPE = {
@@ -133,6 +134,18 @@ def test_schema_changes(connection, database, replica, compare_replica):
     query(connection, f"DROP DATABASE {database}")
     wait_for_replica(replica, connection)
     assert query(replica, "SHOW DATABASES LIKE %s", database) == []
+
+
+@known_bug("journal/bugs/open/binary-log-omits-computed-values.md")
+def test_added_column_with_computed_values(connection, database, replica):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
+    query(connection, f"INSERT INTO t VALUES {','.join(f'({i})' for i in range(50))}")
+    query(connection, "ALTER TABLE t ADD n INT AUTO_INCREMENT UNIQUE")
+    wait_for_replica(replica, connection)
+    statement = f"SELECT * FROM {database}.t ORDER BY id"
+    assert_known_bug_fixed(
+        query(connection, statement) == query(replica, statement), "the replica has other numbers"
+    )
 
 
 def test_exchanged_unique_keys(connection, compare_replica):

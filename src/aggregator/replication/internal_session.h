@@ -1,0 +1,31 @@
+#ifndef TWINLEAF_AGGREGATOR_REPLICATION_INTERNAL_SESSION_H_
+#define TWINLEAF_AGGREGATOR_REPLICATION_INTERNAL_SESSION_H_
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "aggregator/session/session.h"
+
+namespace twinleaf::aggregator {
+
+// A session without a client. Use it on a fiber.
+class InternalSession {
+ public:
+  InternalSession(SqlThread* thread, Identity identity);
+
+  // Returns the number of affected rows. `statement` must not have a result set.
+  StatusOr<uint64_t> Execute(std::string_view statement);
+  // Returns the result of a scalar `query` as text, which is empty for NULL or without a row.
+  StatusOr<std::string> QueryText(std::string_view query);
+
+  Session& session() { return session_; }
+
+ private:
+  Session session_;
+};
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_REPLICATION_INTERNAL_SESSION_H_

@@ -1,0 +1,193 @@
+#include "binlog/source/event_decoder.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/gtid_set.h"
+#include "mysql/packet.h"
+
+namespace twinleaf::binlog {
+namespace {
+
+constexpr size_t kTableIdSize = 6;
+// STOP, ROTATE, FORMAT_DESCRIPTION, HEARTBEAT, IGNORABLE, ROWS_QUERY, PREVIOUS_GTIDS, HEARTBEAT_V2.
+constexpr uint8_t kIgnoredTypeCodes[] = {3, 4, 15, 27, 28, 29, 35, 41};
+
+Status MakeMalformedEventError(EventType type) {
+  return MakeError(errors::kCorruption, "The source has sent a malformed event of type {}",
+                   static_cast<int>(type));
+}
+
+Status MakeSettingError(std::string_view required_setting) {
+  return MakeUnsupportedError(fmt::format("a source without {}", required_setting));
+}
+
+Status MakeUnsupportedEventError(EventType type) {
+  switch (static_cast<int>(type)) {
+    case 34:
+      return MakeSettingError("gtid_mode = ON");
+    case 39:
+      return MakeSettingError("binlog_row_value_options = ''");
+    case 40:
+      return MakeSettingError("binlog_transaction_compression = OFF");
+    default:
+      return MakeUnsupportedError(
+          fmt::format("binary log events of type {}", static_cast<int>(type)));
+  }
+}
+
+bool GetBit(std::string_view bitmap, size_t index) {
+  return index / 8 < bitmap.size() && (bitmap[index / 8] >> index % 8 & 1) != 0;
+}
+
+}  // namespace
+
+StatusOr<std::vector<SourceRowChange>> SourceRowsEvent::DecodeRows(
+    const catalog::Table& target) const {
+  std::vector<const DataType*> types;
+  for (const catalog::Column& column : target.columns) {
+    if (!column.is_hidden) types.push_back(&column.type);
+  }
+  mysql::MessageReader reader(body);
+  if (reader.ReadLengthEncodedInteger() != types.size() || table->columns.size() != types.size()) {
+    return MakeError(errors::kInvalidArgument, "Table '{}.{}' has {} columns, but {} at the source",
+                     target.database, target.name, types.size(), table->columns.size());
+  }
+  const size_t bitmap_size = (types.size() + 7) / 8;
+  for (int image = type == EventType::kUpdateRows ? 2 : 1; image > 0; --image) {
+    const std::string_view present_columns = reader.ReadRaw(bitmap_size);
+    for (size_t i = 0; i < types.size(); ++i) {
+      if (!GetBit(present_columns, i)) return MakeSettingError("binlog_row_image = FULL");
+    }
+  }
+  const auto read_row = [&](LiteralRow& row) {
+    const std::string_view nulls = reader.ReadRaw(bitmap_size);
+    for (size_t i = 0; i < types.size(); ++i) {
+      row.push_back(GetBit(nulls, i) ? "NULL" : ReadLiteral(table->columns[i], *types[i], reader));
+    }
+  };
+  std::vector<SourceRowChange> changes;
+  while (!reader.empty()) {
+    SourceRowChange& change = changes.emplace_back();
+    if (type != EventType::kWriteRows) read_row(change.old_row);
+    if (type != EventType::kDeleteRows) read_row(change.new_row);
+  }
+  if (reader.ok()) return changes;
+  return MakeError(errors::kCorruption,
+                   "A row of '{}.{}' is malformed, or has a type that Twinleaf lacks",
+                   target.database, target.name);
+}
+
+StatusOr<std::optional<SourceTransaction>> EventDecoder::AddEvent(std::string_view event) {
+  ByteReader header(event);
+  const WallTime time(std::chrono::seconds(header.ReadFixed<uint32_t>()));
+  const auto type = header.ReadFixed<EventType>();
+  const bool has_trailer = event.size() >= kEventHeaderSize + kChecksumSize;
+  if (type == EventType::kFormatDescription) {
+    has_checksums_ = has_trailer && event[event.size() - kChecksumSize - 1] != 0;
+  }
+  if (std::ranges::count(kIgnoredTypeCodes, static_cast<uint8_t>(type)) != 0) return std::nullopt;
+  if (!has_trailer) return MakeMalformedEventError(type);
+  if (has_checksums_) {
+    ByteReader trailer(event.substr(event.size() - kChecksumSize));
+    event.remove_suffix(kChecksumSize);
+    if (trailer.ReadFixed<uint32_t>() != ComputeCrc32(event)) return MakeMalformedEventError(type);
+  }
+  const std::string_view body = event.substr(kEventHeaderSize);
+  if (type == EventType::kGtid) {
+    ByteReader reader(body);
+    reader.ReadFixed<uint8_t>();
+    transaction_ = {std::string(reader.ReadRaw(kUuidSize)), reader.ReadFixed<uint64_t>(), time};
+    has_begun_ = false;
+    tables_.clear();
+    if (transaction_.number == 0 || transaction_.number >= INT64_MAX)
+      return MakeMalformedEventError(type);
+    return std::nullopt;
+  }
+  TL_ASSIGN_OR_RETURN(const bool is_complete, AddTransactionEvent(type, body));
+  if (transaction_.number == 0) return MakeSettingError("gtid_mode = ON");
+  if (!is_complete) return std::nullopt;
+  buffered_size_ = 0;
+  return std::exchange(transaction_, {});
+}
+
+StatusOr<bool> EventDecoder::AddTransactionEvent(EventType type, std::string_view body) {
+  switch (type) {
+    case EventType::kQuery:
+      return AddQuery(body);
+    case EventType::kCommit:
+      return true;
+    case EventType::kTableMap:
+      TL_RETURN_IF_ERROR(AddTableMap(body));
+      return false;
+    case EventType::kWriteRows:
+    case EventType::kUpdateRows:
+    case EventType::kDeleteRows:
+      TL_RETURN_IF_ERROR(AddRows(type, body));
+      return false;
+    default:
+      return MakeUnsupportedEventError(type);
+  }
+}
+
+StatusOr<bool> EventDecoder::AddQuery(std::string_view body) {
+  ByteReader reader(body);
+  reader.ReadFixed<uint64_t>();
+  const auto database_size = reader.ReadFixed<uint8_t>();
+  reader.ReadFixed<uint16_t>();
+  ByteReader variables(reader.ReadRaw(reader.ReadFixed<uint16_t>()));
+  const std::string_view database = reader.ReadRaw(database_size + 1).substr(0, database_size);
+  if (!reader.ok()) return MakeMalformedEventError(EventType::kQuery);
+  const std::string_view text = reader.remaining();
+  if (text == "COMMIT") return true;
+  if (text == "BEGIN" || text.starts_with("SAVEPOINT ")) {
+    has_begun_ = true;
+    return false;
+  }
+  if (has_begun_) return MakeSettingError("binlog_format = ROW and only transactional tables");
+  SourceStatement& statement =
+      transaction_.statement.emplace(SourceStatement{std::string(database), std::string(text)});
+  // MySQL writes these two variables first.
+  if (variables.ReadFixed<StatusVariable>() == StatusVariable::kFlags) {
+    statement.checks_foreign_keys = (variables.ReadFixed<uint32_t>() & kQuerySkipsForeignKeys) == 0;
+  }
+  if (variables.ReadFixed<StatusVariable>() == StatusVariable::kSqlMode) {
+    statement.sql_mode_flags = variables.ReadFixed<uint64_t>();
+  }
+  return true;
+}
+
+Status EventDecoder::AddTableMap(std::string_view body) {
+  mysql::MessageReader reader(body);
+  const auto table = std::make_shared<SourceTable>();
+  tables_[ReadLittleEndian(kTableIdSize, reader)] = table;
+  reader.ReadFixed<uint16_t>();
+  for (std::string* name : {&table->database, &table->name}) {
+    *name = reader.ReadRaw(reader.ReadFixed<uint8_t>());
+    reader.ReadFixed<uint8_t>();
+  }
+  const std::string_view type_codes = reader.ReadLengthEncodedString();
+  ByteReader parameters(reader.ReadLengthEncodedString());
+  for (const char code : type_codes) table->columns.push_back(ReadSourceColumn(code, parameters));
+  return reader.ok() && parameters.ok() && !type_codes.empty()
+             ? OkStatus()
+             : MakeMalformedEventError(EventType::kTableMap);
+}
+
+Status EventDecoder::AddRows(EventType type, std::string_view body) {
+  ByteReader reader(body);
+  const auto table = tables_.find(ReadLittleEndian(kTableIdSize, reader));
+  const auto flags = reader.ReadFixed<uint16_t>();
+  reader.ReadRaw(reader.ReadFixed<uint16_t>() - sizeof(uint16_t));
+  if (!reader.ok() || table == tables_.end()) return MakeMalformedEventError(type);
+  transaction_.row_events.push_back(
+      {type, table->second, (flags & kRowsSkipForeignKeys) == 0, std::string(reader.remaining())});
+  buffered_size_ += body.size();
+  return OkStatus();
+}
+
+}  // namespace twinleaf::binlog

@@ -1,0 +1,87 @@
+#ifndef TWINLEAF_BINLOG_SOURCE_EVENT_DECODER_H_
+#define TWINLEAF_BINLOG_SOURCE_EVENT_DECODER_H_
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "binlog/event.h"
+#include "binlog/source/value_decoding.h"
+#include "catalog/table.h"
+
+namespace twinleaf::binlog {
+
+struct SourceTable {
+  std::string database;
+  std::string name;
+  std::vector<SourceColumn> columns;
+};
+
+// The results of ReadLiteral() for the visible columns. It is empty for an absent row.
+using LiteralRow = std::vector<std::string>;
+
+struct SourceRowChange {
+  LiteralRow old_row;
+  LiteralRow new_row;
+};
+
+struct SourceRowsEvent {
+  // Fails unless the rows are complete, and `target` has as many visible columns.
+  StatusOr<std::vector<SourceRowChange>> DecodeRows(const catalog::Table& target) const;
+
+  EventType type{};
+  std::shared_ptr<const SourceTable> table;
+  bool checks_foreign_keys = true;
+  std::string body;  // From the number of columns on.
+};
+
+// A statement, with the settings of its session.
+struct SourceStatement {
+  std::string database;
+  std::string text;
+  bool checks_foreign_keys = true;
+  uint64_t sql_mode_flags = 0;
+};
+
+// Has either `row_events` or a `statement`.
+struct SourceTransaction {
+  std::string uuid;
+  uint64_t number = 0;
+  WallTime time;
+  std::vector<SourceRowsEvent> row_events;
+  std::optional<SourceStatement> statement;
+};
+
+// Assembles the events of another server's binary log, which are untrusted input, into
+// transactions. It performs no I/O.
+class EventDecoder {
+ public:
+  // Returns the transaction that `event` completes, if any. Fails with errors::kCorruption, or with
+  // error 1235 if the source's settings produce events that Twinleaf cannot apply.
+  StatusOr<std::optional<SourceTransaction>> AddEvent(std::string_view event);
+
+  // Of the row events of the incomplete transaction.
+  size_t buffered_size() const { return buffered_size_; }
+
+ private:
+  // These return whether the event completes the transaction.
+  StatusOr<bool> AddTransactionEvent(EventType type, std::string_view body);
+  StatusOr<bool> AddQuery(std::string_view body);
+  Status AddTableMap(std::string_view body);
+  Status AddRows(EventType type, std::string_view body);
+
+  bool has_checksums_ = false;
+  bool has_begun_ = false;
+  size_t buffered_size_ = 0;
+  SourceTransaction transaction_;
+  std::map<uint64_t, std::shared_ptr<const SourceTable>> tables_;
+};
+
+}  // namespace twinleaf::binlog
+
+#endif  // TWINLEAF_BINLOG_SOURCE_EVENT_DECODER_H_

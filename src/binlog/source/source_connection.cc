@@ -1,0 +1,139 @@
+#include "binlog/source/source_connection.h"
+
+#include <mysql.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <string_view>
+#include <thread>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/errors_binlog.h"
+#include "binlog/event.h"
+
+namespace twinleaf::binlog {
+namespace {
+
+constexpr size_t kMaxQueuedSize = size_t{1} << 20;
+constexpr unsigned kTimeoutSeconds = 10;
+constexpr auto kDumpByGtidsCommand = static_cast<enum_server_command>(0x1e);
+// The heartbeats, in nanoseconds, let the thread notice its end and a silent source.
+constexpr const char* kSessionSettings =
+    "SET @source_binlog_checksum = 'NONE', @master_binlog_checksum = 'NONE', "
+    "@source_heartbeat_period = 500000000, @master_heartbeat_period = 500000000";
+
+std::string EncodeDumpRequest(uint32_t server_id, const GtidSet& known_gtids) {
+  constexpr uint16_t kHasGtidsFlag = 4;
+  const std::string gtids = known_gtids.Encode();
+  std::string request;
+  ByteWriter writer(&request);
+  writer.WriteFixed(kHasGtidsFlag);
+  writer.WriteFixed(server_id);
+  writer.WriteFixed<uint32_t>(0);  // The size of the file name.
+  writer.WriteFixed(kFirstEventOffset);
+  writer.WriteFixed<uint32_t>(gtids.size());
+  return request + gtids;
+}
+
+Status GetClientError(MYSQL* client) {
+  const bool is_permanent = mysql_errno(client) == errors::kBinaryLogUnreadable.number;
+  return MakeError(is_permanent ? errors::kBinaryLogUnreadable : errors::kRetryable,
+                   "Error {} from the source: {}", mysql_errno(client), mysql_error(client));
+}
+
+Status Connect(const SourceOptions& options, MYSQL* client) {
+  const unsigned protocol = MYSQL_PROTOCOL_TCP;
+  const unsigned allows_local_files = 0;
+  const my_bool is_enabled = 1;
+  mysql_options(client, MYSQL_OPT_PROTOCOL, &protocol);
+  mysql_options(client, MYSQL_OPT_LOCAL_INFILE, &allows_local_files);
+  for (const auto option :
+       {MYSQL_OPT_CONNECT_TIMEOUT, MYSQL_OPT_READ_TIMEOUT, MYSQL_OPT_WRITE_TIMEOUT}) {
+    mysql_options(client, option, &kTimeoutSeconds);
+  }
+  const bool requires_tls = options.requires_tls || !options.certificate_authority.empty();
+  if (requires_tls) mysql_options(client, MYSQL_OPT_SSL_ENFORCE, &is_enabled);
+  if (!options.certificate_authority.empty()) {
+    mysql_options(client, MYSQL_OPT_SSL_CA, options.certificate_authority.c_str());
+    mysql_options(client, MYSQL_OPT_SSL_VERIFY_SERVER_CERT, &is_enabled);
+  }
+  if (mysql_real_connect(client, options.host.c_str(), options.user.c_str(),
+                         options.password.c_str(), nullptr, options.port, nullptr, 0) == nullptr) {
+    return GetClientError(client);
+  }
+  if (requires_tls && mysql_get_ssl_cipher(client) == nullptr) {
+    return MakeError(errors::kRetryable, "SOURCE_SSL is 1, but the source does not offer TLS");
+  }
+  return mysql_query(client, kSessionSettings) == 0 ? OkStatus() : GetClientError(client);
+}
+
+}  // namespace
+
+class SourceConnection::Receiver {
+ public:
+  void Run(const SourceOptions& options, const std::string& request) {
+    Status status = ReceiveEvents(options, request);
+    mysql_thread_end();
+    Finish(std::move(status));
+  }
+
+  void Finish(Status reason) {
+    const std::lock_guard lock(mutex_);
+    status_.Update(std::move(reason));
+    has_room_.notify_one();
+  }
+
+  StatusOr<std::vector<std::string>> TakeEvents() {
+    const std::lock_guard lock(mutex_);
+    if (events_.empty() && !status_.ok()) return status_;
+    queued_size_ = 0;
+    has_room_.notify_one();
+    return std::exchange(events_, {});
+  }
+
+ private:
+  Status ReceiveEvents(const SourceOptions& options, const std::string& request) {
+    const std::unique_ptr<MYSQL, decltype(&mysql_close)> client(mysql_init(nullptr), mysql_close);
+    TL_RETURN_IF_ERROR(Connect(options, client.get()));
+    if (client->methods->db_command(client.get(), kDumpByGtidsCommand, request.data(),
+                                    request.size(),
+                                    /*skip_check=*/1, nullptr) != 0) {
+      return GetClientError(client.get());
+    }
+    while (true) {
+      const uint64_t size = mysql_net_read_packet(client.get());
+      if (size == packet_error || size == 0 || client->net.read_pos[0] != 0) {
+        return GetClientError(client.get());
+      }
+      std::string event(reinterpret_cast<const char*>(client->net.read_pos) + 1, size - 1);
+      std::unique_lock lock(mutex_);
+      has_room_.wait(lock, [this] { return queued_size_ < kMaxQueuedSize || !status_.ok(); });
+      TL_RETURN_IF_ERROR(status_);
+      queued_size_ += size;
+      events_.push_back(std::move(event));
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable has_room_;
+  std::vector<std::string> events_;
+  size_t queued_size_ = 0;
+  Status status_;
+};
+
+SourceConnection::SourceConnection(SourceOptions options, const GtidSet& known_gtids)
+    : receiver_(std::make_shared<Receiver>()) {
+  std::string request = EncodeDumpRequest(options.server_id, known_gtids);
+  std::thread(&Receiver::Run, receiver_, std::move(options), std::move(request)).detach();
+}
+
+SourceConnection::~SourceConnection() {
+  receiver_->Finish(MakeError(errors::kInterrupted, "The connection was closed"));
+}
+
+StatusOr<std::vector<std::string>> SourceConnection::TakeEvents() {
+  return receiver_->TakeEvents();
+}
+
+}  // namespace twinleaf::binlog

@@ -1,0 +1,211 @@
+"""Replication from MySQL, and the steps of docs/operations/migration.md."""
+
+import contextlib
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pymysql
+import pytest
+
+from tests.cluster.binary_log.replica import (
+    assert_equal_rows,
+    follow_cluster,
+    get_position,
+    get_status_row,
+    run_gtid_server,
+    wait_for_replica,
+)
+from tests.cluster.binary_log.test_mysql_replica import VALUES_BY_TYPE, create_table_of_all_types
+from tests.cluster.harness import HOST, query, run_program, wait_until
+from tests.conftest import FIRST_PORT
+
+SHARD_TABLES = [
+    "CREATE TABLE shop.customer (id INT PRIMARY KEY, balance INT NOT NULL, code INT UNIQUE)",
+    "CREATE TABLE shop.purchase (customer_id INT, id INT, PRIMARY KEY (customer_id, id),"
+    " FOREIGN KEY (customer_id) REFERENCES shop.customer (id) ON DELETE CASCADE)",
+    "CREATE TABLE shop.audit (customer_id INT, note VARCHAR(9))",
+]
+
+
+def follow_server(connection, source, channel):
+    query(source, "CREATE USER IF NOT EXISTS reader IDENTIFIED BY 'pass word'")
+    query(source, "GRANT REPLICATION SLAVE ON *.* TO reader")
+    query(
+        connection,
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_USER = 'reader',"
+        " SOURCE_PASSWORD = 'pass word', SOURCE_SSL = 1, SOURCE_AUTO_POSITION = 1 FOR CHANNEL %s",
+        (HOST, source.port, channel),
+    )
+    query(connection, "START REPLICA FOR CHANNEL %s", channel)
+
+
+def get_checksums(connection, *tables):
+    return [int(value) for _, value in query(connection, f"CHECKSUM TABLE {', '.join(tables)}")]
+
+
+@pytest.fixture
+def source(mysql, connection, database):
+    """A connection to `database` in a MySQL server that the cluster follows."""
+    query(mysql, f"CREATE DATABASE {database} CHARACTER SET utf8mb4")
+    mysql.select_db(database)
+    query(connection, "SET GLOBAL gtid_purged = %s", "+" + get_position(mysql)[2])
+    follow_server(connection, mysql, "")
+    yield mysql
+    query(connection, "STOP REPLICA")
+    query(connection, "RESET REPLICA ALL")
+
+
+def test_all_types_and_schema_changes(source, connection, database):
+    create_table_of_all_types(source)
+    for statement in (
+        "UPDATE t SET id = id + 10",
+        "ALTER TABLE t ADD PRIMARY KEY (id)",
+        "UPDATE t SET id = id + 1 ORDER BY id DESC",
+        "DELETE FROM t WHERE id = 12",
+    ):
+        query(source, statement)
+        wait_for_replica(connection, source)
+        assert_equal_rows(source, connection, database)
+
+
+def test_checksums_equal_those_of_mysql(source, connection):
+    create_table_of_all_types(source)
+    names = [f"c{index}" for index in range(len(VALUES_BY_TYPE))]
+    query(
+        source, "CREATE TABLE d (a INT DEFAULT 5, b CHAR(3) DEFAULT 'x', c DATETIME DEFAULT NOW())"
+    )
+    query(source, "INSERT INTO d VALUES (NULL, NULL, NULL), (1, '', '2020-01-01')")
+    tables = {"t": "all types", "d": "defaults"}
+    groups = [names[start : start + 8] for start in range(0, len(names), 8)] + [names[:7]]
+    for index, group in enumerate(groups):
+        columns = ", ".join(f"{name} {list(VALUES_BY_TYPE)[int(name[1:])]}" for name in group)
+        query(source, f"CREATE TABLE g{index} ({columns})")
+        query(source, f"INSERT IGNORE INTO g{index} SELECT {', '.join(group)} FROM t")
+        tables[f"g{index}"] = columns[:40]
+    wait_for_replica(connection, source)
+    assert [
+        description
+        for table, description in tables.items()
+        if get_checksums(connection, table) != get_checksums(source, table)
+    ] == []
+
+
+def test_divergence_stops_the_channel_until_the_transaction_is_skipped(source, connection):
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY)")
+    query(source, "INSERT INTO t VALUES (1)")
+    wait_for_replica(connection, source)
+    for server in (connection, source):
+        query(server, "DELETE FROM t")
+    error_number = wait_until(
+        lambda: get_status_row(connection, "SHOW REPLICA STATUS")["Last_SQL_Errno"], "the error"
+    )
+    assert error_number == 1032
+    query(connection, "SET GLOBAL gtid_purged = %s", "+" + get_position(source)[2])
+    query(connection, "START REPLICA")
+    query(source, "INSERT INTO t VALUES (2)")
+    wait_for_replica(connection, source)
+    assert query(connection, "SELECT * FROM t") == [(2,)]
+
+
+def test_read_only_waits_for_open_writes_and_refuses_new_ones(cluster, connection, database):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
+    query(connection, "CREATE USER writer")
+    query(connection, f"GRANT ALL ON {database}.* TO writer")
+    with cluster.connect(1, user="writer", database=database) as writer:
+        query(writer, "BEGIN")
+        query(writer, "INSERT INTO t VALUES (1)")
+        query(connection, "SET lock_wait_timeout = 1")
+        with pytest.raises(pymysql.MySQLError, match="1205"):
+            query(connection, "SET GLOBAL read_only = ON")
+        query(writer, "COMMIT")
+        query(connection, "SET lock_wait_timeout = DEFAULT")
+        query(connection, "SET GLOBAL read_only = ON")
+        for statement in ("INSERT INTO t VALUES (2)", "DROP TABLE t"):
+            with pytest.raises(pymysql.MySQLError, match="--read-only"):
+                query(writer, statement)
+        query(connection, "INSERT INTO t VALUES (3)")
+        query(connection, "SET GLOBAL super_read_only = ON")
+        for statement in ("DELETE FROM t", "DROP USER writer"):
+            with pytest.raises(pymysql.MySQLError, match="--super-read-only"):
+                query(connection, statement)
+        assert query(writer, "SELECT SUM(id) FROM t") == [(4,)]
+        query(connection, "SET GLOBAL read_only = OFF")
+        query(writer, "DROP TABLE t")
+
+
+@contextlib.contextmanager
+def run_shard_writers(shards):
+    is_stopped = threading.Event()
+
+    def write_shard(shard_index):
+        port = shards[shard_index].port
+        with pymysql.connect(host=HOST, port=port, user="root", database="shop") as client:
+            for step in itertools.takewhile(
+                lambda _: not is_stopped.wait(0.002), itertools.count()
+            ):
+                key = {"id": step % 50 * 2 + shard_index, "code": 2 * step + shard_index}
+                query(
+                    client,
+                    "INSERT INTO customer VALUES (%(id)s, 0, %(code)s)"
+                    " ON DUPLICATE KEY UPDATE balance = balance + 1, code = %(code)s",
+                    key,
+                )
+                query(client, "INSERT INTO purchase VALUES (%(id)s, %(code)s)", key)
+                query(client, "INSERT INTO audit VALUES (%(id)s, 'bought')", key)
+                if step % 97 == 0:
+                    query(client, "DELETE FROM customer WHERE id = %(id)s", key)
+                client.commit()
+
+    with ThreadPoolExecutor() as executor:
+        results = executor.map(write_shard, range(len(shards)))
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        list(results)
+
+
+def copy_database(source_port, target_port, *dump_options):
+    options = ["--no-defaults", f"-h{HOST}", "-uroot"]
+    dump_options += ("--single-transaction", "--databases", "shop")
+    dump = run_program("mysqldump", *options, f"-P{source_port}", *dump_options)
+    run_program("mysql", *options, f"-P{target_port}", input=dump)
+
+
+def test_two_shards_move_in_through_failovers_and_back(start_cluster, mysql):
+    tables = ["shop.customer", "shop.purchase", "shop.audit"]
+    cluster = start_cluster(leaves=2, partitions=8)
+    with run_gtid_server(FIRST_PORT + 897) as other_shard, cluster.connect(2) as connection:
+        shards = [mysql, other_shard]
+
+        def wait_for_shards():
+            for index, shard in enumerate(shards):
+                wait_for_replica(connection, shard, f"shard{index}")
+
+        for shard, statement in itertools.product(shards, ["CREATE DATABASE shop", *SHARD_TABLES]):
+            query(shard, statement)
+        query(connection, "SET GLOBAL log_bin = ON, GLOBAL read_only = ON")
+        with run_shard_writers(shards):
+            for index, shard in enumerate(shards):
+                copy_database(shard.port, connection.port, *["--no-create-info"] * index)
+                follow_server(connection, shard, f"shard{index}")
+            wait_for_shards()
+            cluster.kill_node("aggregator-0")
+            cluster.kill_node("leaf-1")
+            wait_until(lambda: cluster.find_master() not in (None, "aggregator-0"), "a new master")
+            cluster.wait_until_available()
+            wait_for_shards()
+        wait_for_shards()
+        shard_checksums = zip(*(get_checksums(shard, *tables) for shard in shards), strict=True)
+        assert get_checksums(connection, *tables) == [sum(pair) % 2**32 for pair in shard_checksums]
+        query(connection, "STOP REPLICA")
+        query(connection, "SET GLOBAL read_only = OFF")
+
+        query(other_shard, "DROP DATABASE shop")
+        query(other_shard, "RESET BINARY LOGS AND GTIDS")
+        copy_database(connection.port, other_shard.port)
+        query(connection, "DELETE FROM shop.customer WHERE id < 9")
+        follow_cluster(other_shard, cluster, 1)
+        wait_for_replica(other_shard, connection)
+        assert get_checksums(other_shard, *tables) == get_checksums(connection, *tables)
