@@ -8,6 +8,14 @@
 
 namespace twinleaf::io {
 
+// The delay of requests that their clients would hardly notice.
+struct DelayAllowance {
+  Duration delay{};  // The mean for each request.
+  // The requests that arrive within `delay`. By Little's law, this many may be held back at any
+  // time, whichever they are. Zero under a light load.
+  int request_count = 0;
+};
+
 // Runs tasks one at a time on one thread. An iteration handles the ready I/O, timers and posted
 // tasks, then the deferred tasks, then the flush tasks, then sends the output of all streams.
 // Only Post() may be called from another thread. A stopped loop drops its pending tasks.
@@ -34,12 +42,15 @@ class EventLoop {
 
   // Reports a request whose client would hardly notice if this loop polled only every `interval`.
   // Call it for each request. From `min_requests_per_second` on, the loop may then collect events
-  // for about the mean of these intervals.
+  // for about the mean of these intervals, but no longer than 3.5 requests take at that rate.
   virtual void AllowPollInterval(Duration /*interval*/, int /*min_requests_per_second*/) {}
 
   // Returns the present least time between two polls. I/O, timers and the tasks of other threads
   // can wait for that long.
   virtual Duration GetPollInterval() const { return {}; }
+
+  // Summarizes the recent calls of AllowPollInterval().
+  virtual DelayAllowance GetDelayAllowance() const { return {}; }
 };
 
 // A restartable timer that is cancelled when it is destroyed.

@@ -30,8 +30,8 @@ StatusOr<ShardIndex> ParsePreamble(std::string_view preamble);
 inline constexpr size_t kFrameHeaderSize = 9;
 // Every other type is a Service.
 inline constexpr uint8_t kHelloFrameType = 0xff;
-// Holds the poll interval of the sender's loop in nanoseconds, as a varint. It applies to the
-// requests that follow on the connection.
+// Holds the delay that the sender's clients allow, as a varint of nanoseconds, and whether its loop
+// has a poll interval. It applies to the requests that follow on the connection.
 inline constexpr uint8_t kPollIntervalFrameType = 0xfe;
 
 struct Frame {

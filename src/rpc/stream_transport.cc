@@ -25,13 +25,22 @@ class StreamTransport::Connection final : private io::StreamHandler {
     handshake_timer_.Start(kHandshakeTimeout, [this] { transport_->CloseConnection(*this); });
   }
 
-  // Tells the peer if the poll interval of this side's loop has changed.
-  void AnnouncePollInterval() {
-    const Duration interval = transport_->environment_.loop->GetPollInterval();
-    if (std::exchange(announced_poll_interval_, interval) == interval) return;
-    AppendFrame(
-        kPollIntervalFrameType, [&](ByteWriter& writer) { writer.WriteVarint(interval.count()); },
-        &stream->GetOutputBuffer());
+  // Tells the peer what delay this side's clients allow, and whether this side polls at intervals.
+  // A delay that has changed by at most a quarter is not announced again.
+  void AnnounceAllowedDelay() {
+    const io::EventLoop& loop = *transport_->environment_.loop;
+    const AllowedDelay present{loop.GetDelayAllowance().delay,
+                               loop.GetPollInterval() != Duration::zero()};
+    if (present.has_poll_interval == announced_delay_.has_poll_interval &&
+        4 * std::chrono::abs(present.delay - announced_delay_.delay) <= present.delay) {
+      return;
+    }
+    announced_delay_ = present;
+    const auto encode = [&](ByteWriter& writer) {
+      writer.WriteVarint(present.delay.count());
+      writer.WriteBool(present.has_poll_interval);
+    };
+    AppendFrame(kPollIntervalFrameType, encode, &stream->GetOutputBuffer());
   }
 
   std::unique_ptr<io::Stream> stream;
@@ -64,13 +73,14 @@ class StreamTransport::Connection final : private io::StreamHandler {
 
   void HandleFrame(const Frame& frame) {
     if (frame.type == kPollIntervalFrameType) {
-      peer_poll_interval_ = Duration(static_cast<uint32_t>(ByteReader(frame.payload).ReadVarint()));
+      ByteReader reader(frame.payload);
+      peer_delay_ = {Duration(static_cast<uint32_t>(reader.ReadVarint())), reader.ReadBool()};
       return;
     }
     if (frame.type == static_cast<uint8_t>(Service::kRequest)) {
-      // The peer is busy, or it would have no interval, and a frame can hold several requests.
-      constexpr int kMinFramesPerSecond = 1500;
-      transport_->environment_.loop->AllowPollInterval(peer_poll_interval_, kMinFramesPerSecond);
+      // A peer with a poll interval shows that the cluster is busy.
+      const int min_frames_per_second = peer_delay_.has_poll_interval ? 1750 : 3500;
+      transport_->environment_.loop->AllowPollInterval(peer_delay_.delay, min_frames_per_second);
     }
     transport_->Dispatch(frame.type, {peer, peer_boot_id_, frame.payload});
   }
@@ -116,8 +126,12 @@ class StreamTransport::Connection final : private io::StreamHandler {
   io::Timer handshake_timer_;
   BootId peer_boot_id_ = 0;
   bool is_incompatible_ = false;
-  Duration announced_poll_interval_{};
-  Duration peer_poll_interval_{};
+  struct AllowedDelay {
+    Duration delay{};
+    bool has_poll_interval = false;
+  };
+  AllowedDelay announced_delay_;
+  AllowedDelay peer_delay_;
 };
 
 StreamTransport::StreamTransport(Messenger* messenger, ShardIndex shard,
@@ -148,7 +162,7 @@ void StreamTransport::Send(Endpoint receiver, Service service, PayloadEncoder en
     if (link.peer_version < GetClusterVersion()) [[unlikely]]
       CloseLink(receiver);
     if (!link.is_failed) {
-      if (service == Service::kRequest) link.connections.front()->AnnouncePollInterval();
+      if (service == Service::kRequest) link.connections.front()->AnnounceAllowedDelay();
       io::Stream& stream = *link.connections.front()->stream;
       if (!AppendFrame(type, encode, &stream.GetOutputBuffer()) ||
           stream.GetPendingOutputSize() > kMaxPendingOutputSize) {

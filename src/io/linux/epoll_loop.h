@@ -43,6 +43,7 @@ class EpollLoop final : public PhasedLoop {
     poll_controller_.RecordRequest(interval, min_requests_per_second);
   }
   Duration GetPollInterval() const override { return poll_controller_.interval(); }
+  DelayAllowance GetDelayAllowance() const override { return poll_controller_.allowance(); }
 
   // Runs iterations on the calling thread until RequestStop(), which is thread-safe.
   void Run();

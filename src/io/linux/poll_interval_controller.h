@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "io/event_loop.h"
 
 namespace twinleaf::io {
 
@@ -13,6 +14,7 @@ namespace twinleaf::io {
 class PollIntervalController {
  public:
   Duration interval() const { return interval_; }
+  DelayAllowance allowance() const { return allowance_; }
 
   // As EventLoop::AllowPollInterval().
   void RecordRequest(Duration allowed_interval, int min_requests_per_second);
@@ -22,6 +24,7 @@ class PollIntervalController {
 
  private:
   Duration interval_{};
+  DelayAllowance allowance_;
   int min_requests_per_second_ = 0;
   // The present measurement window.
   MonotonicTime window_start_time_;
