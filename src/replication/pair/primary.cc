@@ -42,6 +42,7 @@ Lsn Primary::Append(std::string_view batch, Urgency urgency) {
            "partition {}: the phase is {}, the epoch {}, that of the log {}", log_.id(),
            static_cast<int>(phase_), epoch_, log_.last().epoch);
   const storage::LogRecord record{log_.id(), {epoch_, log_.last().lsn + 1}, 0, batch};
+  context_->log_writer->set_is_only_copy(is_only_copy_);
   log_.Append(record.position, batch, *context_->log_writer, urgency);
   for (const auto& stream : streams_) stream->QueueNewRecord(record, urgency);
   context_->snapshot_pacer.CountRecord();

@@ -1,6 +1,7 @@
 #include "storage/log/log_writer.h"
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
 #include <utility>
 
@@ -13,6 +14,12 @@ namespace {
 constexpr uint64_t kInitialSegmentSize = uint64_t{1} << 20;
 constexpr uint64_t kSegmentGrowthFactor = 2;
 constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 20;
+// Between the starts of two writes. A commit can wait for it on the primary and on the replica.
+constexpr Duration kMaxGroupCommitWindow = std::chrono::milliseconds(3);
+// Bounds the window for a few writers among many readers.
+constexpr int kMaxDelaysPerWindow = 6;
+// Writing this many bytes costs more than their sync.
+constexpr size_t kFullGroupByteCount = size_t{256} << 10;
 constexpr Duration kLazyWriteDelay = std::chrono::milliseconds(50);
 
 }  // namespace
@@ -59,6 +66,11 @@ FrameNumber LogWriter::Append(const LogRecord& record, Urgency urgency) {
   ByteWriter writer(&buffer_);
   WriteLogRecord(record, writer);
   if (urgency == Urgency::kImmediate) {
+    ++awaited_record_count_;
+    if (window_timer_.is_pending() && IsGroupFull()) {
+      window_timer_.Cancel();
+      is_write_requested_ = false;
+    }
     ScheduleWrite();
   } else if (!is_write_requested_ && !lazy_timer_.is_pending()) {
     lazy_timer_.Start(kLazyWriteDelay, [this] { ScheduleWrite(); });
@@ -66,19 +78,38 @@ FrameNumber LogWriter::Append(const LogRecord& record, Urgency urgency) {
   return open_frame_;
 }
 
+bool LogWriter::IsGroupFull() const {
+  return awaited_record_count_ >= full_group_size_ || buffer_.size() >= kFullGroupByteCount;
+}
+
+MonotonicTime LogWriter::GetWindowEnd(Duration allowed_delay) const {
+  const Duration window = std::min(kMaxGroupCommitWindow, kMaxDelaysPerWindow * allowed_delay);
+  if (!is_only_copy_) {
+    // The timer fires at the next poll, and at most every second poll starts a write.
+    const Duration interval = environment_.loop->GetPollInterval();
+    return write_start_time_ + std::max(window - interval * 3 / 4, interval * 3 / 2);
+  }
+  // No replica adds a second window. With powers of two, the windows of all shards end together, so
+  // they share the syncs of their witnesses, and the votes of a transaction arrive together.
+  const Duration period(std::bit_ceil<uint64_t>(window.count()));
+  return write_start_time_ - write_start_time_.time_since_epoch() % period + period;
+}
+
 void LogWriter::ScheduleWrite() {
   if (std::exchange(is_write_requested_, true) || is_writing_) return;
   const auto start_write = [this] { environment_.loop->DeferFlush([this] { StartWrite(); }); };
-  // While the loop polls at intervals, only every second iteration starts a write.
-  const Duration window = environment_.loop->GetPollInterval() * 3 / 2;
-  if (window == Duration::zero()) return start_write();
-  const Duration delay = write_start_time_ + window - environment_.clock->GetMonotonicTime();
+  const io::DelayAllowance allowance = environment_.loop->GetDelayAllowance();
+  // While a group fills, half of its records wait on average.
+  full_group_size_ = 2 * allowance.request_count;
+  if (IsGroupFull()) return start_write();
+  const Duration delay = GetWindowEnd(allowance.delay) - environment_.clock->GetMonotonicTime();
   delay > Duration::zero() ? window_timer_.Start(delay, start_write) : start_write();
 }
 
 void LogWriter::StartWrite() {
   is_write_requested_ = false;
   is_writing_ = true;
+  awaited_record_count_ = 0;
   write_start_time_ = environment_.clock->GetMonotonicTime();
   lazy_timer_.Cancel();
   // Without a prepared segment the current file grows, which is slower but never waits.

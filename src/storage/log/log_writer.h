@@ -37,8 +37,10 @@ struct RetentionPolicy {
 class LogWriter {
  public:
   enum class Urgency {
-    kImmediate,  // Written at the end of the loop iteration, or after the write in flight.
-    kLazy,       // Written with the next immediate record, or after 50 ms.
+    // Written at the end of the loop iteration, or after the write in flight. A busy loop first
+    // collects as many of these as its io::DelayAllowance permits, for up to about 4 ms.
+    kImmediate,
+    kLazy,  // Written with the next immediate record, or after 50 ms.
   };
   using ChunkCallback = absl::AnyInvocable<void(StatusOr<LogChunk>)>;
 
@@ -54,6 +56,10 @@ class LogWriter {
   // Returns the frame that holds `record`. The records of one task are in the same frame, and so
   // survive a crash together or not at all.
   FrameNumber Append(const LogRecord& record, Urgency urgency);
+
+  // States whether the next records commit through witnesses. That only affects when they are
+  // written.
+  void set_is_only_copy(bool is_only_copy) { is_only_copy_ = is_only_copy; }
 
   FrameNumber durable_frame() const { return durable_frame_; }
   // Returns the frame of the most recent record.
@@ -113,6 +119,8 @@ class LogWriter {
 
   bool HasBufferedRecords() const { return buffer_.size() > kFrameHeaderSize; }
   const SegmentInfo* FindSegment(FrameNumber frame) const;
+  bool IsGroupFull() const;
+  MonotonicTime GetWindowEnd(Duration allowed_delay) const;
   void ScheduleWrite();
   void StartWrite();
   void HandleWritten(const Status& status, uint64_t end_offset);
@@ -146,10 +154,13 @@ class LogWriter {
   std::string buffer_;  // The frame `open_frame_`, which takes new records.
   FrameNumber open_frame_ = 1;
   FrameNumber durable_frame_ = 0;
+  bool is_only_copy_ = false;
   bool is_write_requested_ = false;
   bool is_writing_ = false;
   io::Timer lazy_timer_;
-  io::Timer window_timer_;  // Pending while a requested write waits for more records.
+  io::Timer window_timer_;        // Pending while a requested write waits for more records.
+  int awaited_record_count_ = 0;  // The records of the open frame that are not lazy.
+  int full_group_size_ = 0;       // That many end the wait.
   MonotonicTime write_start_time_;
   io::BlockingTasks blocking_tasks_;
 };

@@ -22,6 +22,8 @@ class SimulatedLoop final : public io::PhasedLoop {
   void Post(Task task) override;
   TimerId StartTimer(Duration delay, Task task) override;
   void CancelTimer(TimerId id) override;
+  io::DelayAllowance GetDelayAllowance() const override { return delay_allowance_; }
+  void set_delay_allowance(io::DelayAllowance allowance) { delay_allowance_ = allowance; }
 
   // A paused loop keeps the tasks that become due, and runs them in order when it resumes.
   void SetPaused(bool is_paused);
@@ -38,6 +40,7 @@ class SimulatedLoop final : public io::PhasedLoop {
   void RunIteration();
 
   Scheduler* scheduler_;
+  io::DelayAllowance delay_allowance_;
   absl::btree_map<TimerId, Task> tasks_;
   std::vector<TimerId> due_ids_;
   TimerId last_id_ = 0;

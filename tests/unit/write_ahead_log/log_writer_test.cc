@@ -52,6 +52,34 @@ class LogWriterTest : public LogFixture {
   }
 };
 
+TEST_F(LogWriterTest, BusyLoopWritesAFullGroupAtOnceAndOthersAfterTheWindow) {
+  static_cast<simulated_io::SimulatedLoop*>(environment.loop)
+      ->set_delay_allowance({.delay = milliseconds(1), .request_count = 1});
+  int write_count = 0;
+  log->SetHandlers([&] { ++write_count; }, [] {});
+  const auto wait_until_durable = [&] {
+    ASSERT_TRUE(simulator.RunUntil([&] { return log->durable_frame() == log->GetLastFrame(); },
+                                   milliseconds(2)));
+  };
+  const auto count_writes = [&] {
+    simulator.RunFor(std::chrono::microseconds(200));
+    return write_count;
+  };
+  simulator.RunFor(milliseconds(10));
+  Append(1);
+  wait_until_durable();
+  Append(2);
+  Append(3, 10, 0, Urgency::kLazy);
+  EXPECT_EQ(count_writes(), 1);
+  Append(4);
+  EXPECT_EQ(count_writes(), 2);
+  wait_until_durable();
+  Append(5);
+  EXPECT_EQ(count_writes(), 2);
+  simulator.RunFor(milliseconds(3));
+  EXPECT_EQ(write_count, 3);
+}
+
 TEST_F(LogWriterTest, RecordsThatArriveDuringAWriteShareTheNextFrame) {
   EXPECT_EQ(Append(1), 1);
   EXPECT_EQ(Append(2), 1);
