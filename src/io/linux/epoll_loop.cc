@@ -117,22 +117,48 @@ void EpollLoop::WaitForPollInterval() {
   std::this_thread::sleep_for(poll_time_ + interval - clock_->GetMonotonicTime());
 }
 
-void EpollLoop::WaitForEvents() {
-  is_sleeping_ = true;
-  Duration timeout = has_posted_tasks_ ? Duration::zero() : kMaxSleep;
-  if (!timers_.empty()) {
-    timeout = std::clamp(timers_.begin()->first.first - clock_->GetMonotonicTime(),
-                         Duration::zero(), timeout);
+Duration EpollLoop::GetTimeout(MonotonicTime now) const {
+  const Duration limit = has_posted_tasks_ ? Duration::zero() : kMaxSleep;
+  return timers_.empty() ? limit
+                         : std::clamp(timers_.begin()->first.first - now, Duration::zero(), limit);
+}
+
+int EpollLoop::PollBusily(std::span<epoll_event> events, MonotonicTime now, Duration timeout) {
+  for (const MonotonicTime deadline = now + timeout; now < deadline;) {
+    const int event_count =
+        epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()), 0);
+    if (event_count != 0 || GetTimeout(now) == Duration::zero()) return event_count;
+    // The thread that this one waits for may be on the same core.
+    std::this_thread::yield();
+    const MonotonicTime start_time = std::exchange(now, clock_->GetMonotonicTime());
+    busy_poll_controller_.RecordYield(start_time, now);
   }
+  return SleepUntilEvent(events, now);
+}
+
+int EpollLoop::SleepUntilEvent(std::span<epoll_event> events, MonotonicTime now) {
+  is_sleeping_ = true;
+  const Duration timeout = GetTimeout(now);
   const timespec timeout_spec{.tv_sec = timeout / std::chrono::seconds(1),
                               .tv_nsec = (timeout % std::chrono::seconds(1)).count()};
-  std::array<epoll_event, kMaxEventsPerIteration> events;
-  int event_count =
-      epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
+  const auto capacity = static_cast<int>(events.size());
+  const int event_count =
+      epoll_pwait2(epoll_.get(), events.data(), capacity, &timeout_spec, nullptr);
   is_sleeping_.store(false, std::memory_order_relaxed);
   // After SIGCONT the wait fails with EINTR. Input that arrived meanwhile precedes the timers.
-  if (event_count < 0) event_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  return event_count >= 0 ? event_count : epoll_wait(epoll_.get(), events.data(), capacity, 0);
+}
+
+void EpollLoop::WaitForEvents() {
+  const MonotonicTime start_time = clock_->GetMonotonicTime();
+  const Duration poll_duration =
+      busy_poll_controller_.ChoosePollDuration(GetDelayAllowance().delay, start_time);
+  std::array<epoll_event, kMaxEventsPerIteration> events;
+  const int event_count = poll_duration == Duration::zero()
+                              ? SleepUntilEvent(events, start_time)
+                              : PollBusily(events, start_time, poll_duration);
   poll_time_ = clock_->GetMonotonicTime();
+  busy_poll_controller_.RecordWait(poll_time_ - start_time);
   poll_controller_.AdvanceTime(poll_time_);
   for (int i = 0; i < event_count; ++i) {
     if (Watcher* watcher = watchers_[events[i].data.fd]) watcher->HandleEvents(events[i].events);

@@ -3,15 +3,18 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
 
 #include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "io/clock.h"
+#include "io/linux/busy_poll_controller.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/poll_interval_controller.h"
 #include "io/phased_loop.h"
@@ -63,6 +66,10 @@ class EpollLoop final : public PhasedLoop {
  private:
   void WaitForPollInterval();
   void WaitForEvents();
+  // These two return the number of events that they have stored.
+  int PollBusily(std::span<epoll_event> events, MonotonicTime now, Duration timeout);
+  int SleepUntilEvent(std::span<epoll_event> events, MonotonicTime now);
+  Duration GetTimeout(MonotonicTime now) const;
   void RunExpiredTimers();
   void RunPostedTasks();
 
@@ -73,6 +80,7 @@ class EpollLoop final : public PhasedLoop {
   std::unique_ptr<DurableWriter> durable_writer_;
   bool is_stopped_ = false;
   PollIntervalController poll_controller_;
+  BusyPollController busy_poll_controller_;
   MonotonicTime poll_time_;  // When the last poll returned.
 
   absl::btree_map<std::pair<MonotonicTime, TimerId>, Task> timers_;
