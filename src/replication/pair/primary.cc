@@ -45,6 +45,10 @@ Lsn Primary::Append(std::string_view batch, Urgency urgency) {
   context_->log_writer->set_is_only_copy(is_only_copy_);
   log_.Append(record.position, batch, *context_->log_writer, urgency);
   for (const auto& stream : streams_) stream->QueueNewRecord(record, urgency);
+  // With such rare polls, the group commit windows of both copies must overlap, not add up.
+  if (context_->environment.loop->GetPollInterval() > std::chrono::milliseconds(1)) {
+    context_->peers->SendQueuedMessages();
+  }
   context_->snapshot_pacer.CountRecord();
   return record.position.lsn;
 }
