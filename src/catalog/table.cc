@@ -38,6 +38,7 @@ void EncodeColumn(const Column& column, stored::Column& output) {
   output.set_generation_mode(static_cast<uint32_t>(column.generation_mode));
   output.set_initial_value(column.initial_value);
   output.set_comment(column.comment);
+  output.set_ttl_interval(column.ttl_interval);
 }
 
 StatusOr<Column> DecodeColumn(const stored::Column& input) {
@@ -49,7 +50,8 @@ StatusOr<Column> DecodeColumn(const stored::Column& input) {
                 .sequence_id = input.sequence_id(),
                 .generation_mode = static_cast<GenerationMode>(input.generation_mode()),
                 .initial_value = input.initial_value(),
-                .comment = input.comment()};
+                .comment = input.comment(),
+                .ttl_interval = input.ttl_interval()};
   if (!type_reader.ok()) {
     // The error names the remedy for a type of an earlier release.
     DataTypeProto type;
@@ -220,6 +222,13 @@ const Index* Table::FindIndex(std::string_view index_name) const {
     if (!index.is_hidden && AreNamesEqual(index.name, index_name)) return &index;
   }
   return nullptr;
+}
+
+std::optional<uint32_t> Table::FindTtlColumn() const {
+  for (uint32_t position = 0; position < columns.size(); ++position) {
+    if (!columns[position].ttl_interval.empty()) return position;
+  }
+  return std::nullopt;
 }
 
 bool Table::ReferencesItself() const {

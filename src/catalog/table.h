@@ -76,6 +76,9 @@ struct Column {
   // WriteValue(). Empty means NULL.
   std::string initial_value;
   std::string comment;
+  // Such as "30 DAY": a row is deleted that long after the column's value. At most one column of
+  // a table has it.
+  std::string ttl_interval;
 };
 
 struct IndexColumn {
@@ -178,6 +181,7 @@ struct Table {
   const Index* FindIndex(std::string_view index_name) const;
   // Returns the AUTO_INCREMENT column, which is never the hidden key.
   std::optional<uint32_t> FindAutoIncrementColumn() const;
+  std::optional<uint32_t> FindTtlColumn() const;
   bool ReferencesItself() const;
 
   const Index& GetPrimaryIndex() const { return indexes.front(); }

@@ -17,10 +17,15 @@ namespace twinleaf::ddl {
 
 using SnapshotPointer = std::shared_ptr<const CatalogSnapshot>;
 
-// One thread's blocking access to the catalog. All calls but GetSnapshot() need a fiber.
+// One thread's blocking access to the catalog. Calls that wait need a fiber.
 class CatalogStore {
  public:
   explicit CatalogStore(const Resources& resources);
+
+  bool IsMaster() const {
+    return resources_.control_client->GetMap()->state().master_id() ==
+           resources_.control_client->GetNodeId();
+  }
 
   // Returns the newest version that this thread has received.
   StatusOr<SnapshotPointer> GetSnapshot();

@@ -38,6 +38,12 @@ bool IsTransient(const Status& status) {
              [&](ErrorCode code) { return HasErrorCode(status, code); });
 }
 
+Status ConvertStaleSchemaError(const Status& status) {
+  return HasErrorCode(status, errors::kStaleSchema)
+             ? MakeErrorFromText(errors::kRetryable, GetMessage(status))
+             : status;
+}
+
 bool LacksMemory(const Status& status) {
   return HasErrorCode(status, errors::kTransactionTooLarge) ||
          HasErrorCode(status, errors::kOutOfMemory);

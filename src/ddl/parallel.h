@@ -23,6 +23,10 @@ Status RunInParallel(io::EventLoop* loop, size_t task_count, size_t fiber_count,
 // Returns whether a failed data step can succeed if it is simply repeated later.
 bool IsTransient(const Status& status);
 
+// Makes errors::kStaleSchema retryable, for a step that reads the catalog again when it is
+// repeated.
+Status ConvertStaleSchemaError(const Status& status);
+
 // Returns whether `status` can mean that other statements fill a memory budget for a moment.
 bool LacksMemory(const Status& status);
 

@@ -173,8 +173,9 @@ struct CommandRunner {
 SchemaService::SchemaService(Resources resources, bool runs_jobs)
     : resources_(std::move(resources)),
       store_(std::make_unique<CatalogStore>(resources_)),
-      job_runner_(runs_jobs ? std::make_unique<JobRunner>(resources_, *store_) : nullptr),
-      task_service_(std::make_unique<TaskService>(resources_, *store_)),
+      job_runner_(runs_jobs ? std::make_unique<JobRunner>(resources_, *store_, attempts_)
+                            : nullptr),
+      task_service_(std::make_unique<TaskService>(resources_, *store_, attempts_)),
       cutover_completer_(std::make_unique<CutoverCompleter>(resources_, *store_)),
       backup_fibers_(resources_.environment.loop) {}
 

@@ -9,6 +9,7 @@
 #include "ddl/load/bulk_load.h"
 #include "ddl/load/staged_load.h"
 #include "io/fiber.h"
+#include "jobs/task_service.h"
 #include "sql/ast_ddl.h"
 
 namespace twinleaf::ddl {
@@ -56,6 +57,8 @@ class SchemaService {
  private:
   Resources resources_;
   std::unique_ptr<CatalogStore> store_;
+  jobs::TaskService attempts_{resources_.environment, resources_.transport,
+                              resources_.control_client};
   std::unique_ptr<JobRunner> job_runner_;
   std::unique_ptr<TaskService> task_service_;
   std::unique_ptr<CutoverCompleter> cutover_completer_;

@@ -234,6 +234,11 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
   text += fmt::format(" DEFAULT CHARSET={}", collation.character_set_name);
   if (IsCollationPrinted(collation)) text += fmt::format(" COLLATE={}", collation.name);
   text += FormatComment(" COMMENT=", table.comment);
+  if (const std::optional<uint32_t> position = table.FindTtlColumn()) {
+    const catalog::Column& column = table.columns[*position];
+    text += " " + HideFromMysql(fmt::format("TTL={} + INTERVAL {}", QuoteIdentifier(column.name),
+                                            column.ttl_interval));
+  }
   if (table.has_explicit_shard_key) {
     text += " " + HideFromMysql("SHARD KEY " + FormatColumnNames(table, table.shard_key, ","));
   }

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "execution/fragment/leaf_program.h"
 #include "execution/write/increment_update.h"
+#include "jobs/job_threads.h"
 
 namespace twinleaf::node {
 namespace {
@@ -47,7 +48,7 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
     options.control = CreateControlClient(options.environment);
     if (i == 0) {
       TL_RETURN_IF_ERROR(OpenWithdrawalRegistry(options.environment, options.transport,
-                                                /*has_coordinators=*/false));
+                                                /*has_coordinators=*/true));
     }
     const std::string directory = GetShardDirectory(data_directory_, i);
     const Status status = OpenShard(directory, options);
@@ -56,7 +57,22 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
     // A shard counts only its own scans and prefers its first loop, so each gets another order.
     std::ranges::rotate(scan_environments, scan_environments.begin() + scan_parallelism);
   }
+  OpenJobThreads();
   return OkStatus();
+}
+
+void Node::OpenJobThreads() {
+  for (uint32_t i = 0; i < jobs::CountJobThreads(agent_->GetShardCount()); ++i) {
+    // Clients wait for the row locks of its batches, so it has no lower priority.
+    const io::Environment environment =
+        runtime_->CreateLoop(fmt::format("job-{}", i), Priority::kNormal);
+    rpc::Transport* transport =
+        agent_->GetMessenger().AddShard(jobs::kFirstJobShard + i, environment);
+    topology::ControlClient* control = agent_->CreateClient(environment);
+    coordinators_.push_back(transaction::Coordinator::Create(environment, transport, control));
+    leaf_workers_.push_back(std::make_unique<ddl::LeafWorker>(environment, transport, control,
+                                                              coordinators_.back().get()));
+  }
 }
 
 Status Node::OpenWitness() {

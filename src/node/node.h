@@ -10,6 +10,7 @@
 
 #include "aggregator/aggregator_server.h"
 #include "base/status.h"
+#include "ddl/jobs/leaf_worker.h"
 #include "io/environment.h"
 #include "leaf/shard.h"
 #include "membership/control_agent.h"
@@ -79,6 +80,7 @@ class Node {
  private:
   topology::ControlClient* CreateControlClient(const io::Environment& environment);
   Status OpenWitness();
+  void OpenJobThreads();
   // On the loop and the transport of shard 0.
   Status OpenWithdrawalRegistry(const io::Environment& environment, rpc::Transport* transport,
                                 bool has_coordinators);
@@ -95,6 +97,7 @@ class Node {
   std::vector<std::unique_ptr<storage::RowStore>> stores_;
   std::vector<std::unique_ptr<leaf::Shard>> shards_;
   std::vector<std::unique_ptr<transaction::Coordinator>> coordinators_;
+  std::vector<std::unique_ptr<ddl::LeafWorker>> leaf_workers_;
   std::vector<aggregator::SqlThreadResources> sql_threads_;
   std::unique_ptr<aggregator::AggregatorServer> server_;
 };

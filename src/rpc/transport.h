@@ -48,6 +48,7 @@ enum class Service : uint8_t {
   kRecovery,
   kWithdrawal,
   kChangeLog,
+  kTask,
   kCount
 };
 

@@ -73,11 +73,17 @@ struct CharacterSetOptions {
   std::string collation;
 };
 
+struct TtlOption {
+  std::string column;
+  std::string interval;  // Such as "30 DAY". Empty for REMOVE TTL.
+};
+
 // Options that only tune MySQL's storage, such as ROW_FORMAT, are dropped.
 struct TableOptions {
   CharacterSetOptions text;
   std::optional<uint64_t> auto_increment;
   std::optional<std::string> comment;
+  std::optional<TtlOption> ttl;
 };
 
 struct CreateDatabase {
@@ -157,6 +163,7 @@ struct AlterTable {
   bool converts_text = false;  // CONVERT TO CHARACTER SET, given in `options.text`.
   std::optional<TableName> new_name;
   Lock lock = Lock::kNone;
+  std::vector<std::string> shard_key;  // Of ADD SHARD KEY.
 };
 
 // Also ALTER VIEW.

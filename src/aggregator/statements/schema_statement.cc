@@ -54,6 +54,7 @@ class SchemaAuthorizer {
   Status operator()(const sql::AlterTable& command) const {
     if (command.new_name) TL_RETURN_IF_ERROR(CheckRename(command.table, *command.new_name));
     TL_RETURN_IF_ERROR(CheckParents(command.added, command.table));
+    if (command.options.ttl) TL_RETURN_IF_ERROR(Check(privilege::kDelete, command.table));
     if (ChangesOnlyIndexes(command) && Check(privilege::kIndex, command.table).ok()) {
       return OkStatus();
     }
@@ -72,7 +73,8 @@ class SchemaAuthorizer {
   static bool ChangesOnlyIndexes(const sql::AlterTable& command) {
     const sql::TableOptions& options = command.options;
     return command.added.foreign_keys.empty() && command.added.checks.empty() &&
-           !options.auto_increment && !options.comment && options.text.character_set.empty() &&
+           command.shard_key.empty() && !options.ttl && !options.auto_increment &&
+           !options.comment && options.text.character_set.empty() &&
            options.text.collation.empty() &&
            std::ranges::count(command.added.indexes, sql::IndexDefinition::Kind::kPrimary,
                               &sql::IndexDefinition::kind) == 0 &&

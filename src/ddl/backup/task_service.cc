@@ -4,21 +4,19 @@
 
 #include <algorithm>
 #include <list>
-#include <set>
+#include <map>
+#include <utility>
 
 #include "base/errors.h"
 #include "ddl/backup/task_attempt.h"
+#include "io/fiber.h"
 
 namespace twinleaf::ddl {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 250ms;
-// After this many polls without an answer the task goes to another thread.
-constexpr uint32_t kMaxUnansweredPollCount = 20;
-// An attempt that is not polled for this long has lost its statement.
-constexpr Duration kOrphanTimeout = 30s;
+constexpr Duration kProgressInterval = 250ms;
 // Enough to overlap the waits for leaves and disks. Each holds a few MiB.
 constexpr size_t kMaxAttemptsPerThread = 4;
 
@@ -34,14 +32,6 @@ Status RunTask(const TaskAttempt& attempt) {
       return MakeError(errors::kInternal, "A backup task has the unknown kind {}",
                        static_cast<int>(attempt.request.task().kind()));
   }
-}
-
-TaskReport MakeLostAttemptReport() {
-  TaskReport report;
-  report.set_has_ended(true);
-  report.set_status(
-      EncodeStatus(MakeError(errors::kLostAttempt, "the task or its result was lost")));
-  return report;
 }
 
 }  // namespace
@@ -69,14 +59,15 @@ class TaskService::Dispatcher {
   }
 
   StatusOr<std::vector<TaskReport>> Run(ProgressHandler on_progress) {
-    io::Timer poll_timer(resources_.environment.loop);
-    poll_timer.StartPeriodic(kPollInterval, [this] { PollAttempts(); });
+    io::Timer progress_timer(resources_.environment.loop);
+    progress_timer.StartPeriodic(kProgressInterval, [this] { event_.Notify(); });
     // After an error it still waits for the attempts, so that none creates a file afterwards.
-    while (!attempt_ids_.empty() || (status_.ok() && !waiting_tasks_.empty())) {
+    while (fibers_.size() != 0 || (status_.ok() && !waiting_tasks_.empty())) {
       if (status_.ok()) StartAttempts();
       event_.Wait();
-      const uint64_t row_count = CollectReports();
-      if (status_.ok()) status_ = on_progress(row_count);
+      uint64_t row_count = 0;
+      for (const TaskReport& report : reports_) row_count += report.row_count();
+      if (status_.ok()) status_.Update(on_progress(row_count));
     }
     TL_RETURN_IF_ERROR(status_);
     return std::move(reports_);
@@ -85,6 +76,12 @@ class TaskService::Dispatcher {
  private:
   // In this order, equally busy threads of different aggregators are used first.
   using WorkerKey = std::pair<ShardIndex, NodeId>;
+
+  struct SentAttempt {
+    size_t task_index = 0;
+    rpc::Endpoint worker;
+    NodeId leaf_id = 0;
+  };
 
   void StartAttempts() {
     const topology::ClusterMapPointer map = resources_.control_client->GetMap();
@@ -101,64 +98,30 @@ class TaskService::Dispatcher {
       if (attempt_count >= kMaxAttemptsPerThread) return;
       ++attempt_count;
       ++attempt_counts_by_leaf_[leaf_id];
-      TaskMessage message;
-      message.set_attempt_id(service_.next_attempt_id_++);
-      *message.mutable_start()->mutable_context() = context_;
-      *message.mutable_start()->mutable_task() = task;
-      const rpc::Endpoint endpoint{worker.second, worker.first};
-      service_.sent_attempts_[message.attempt_id()] = {
-          .task_index = *index, .worker = endpoint, .leaf_id = leaf_id, .completion = &event_};
-      attempt_ids_.insert(message.attempt_id());
-      resources_.transport->SendProtobuf(endpoint, rpc::Service::kBackup, message);
+      const SentAttempt attempt{*index, {worker.second, worker.first}, leaf_id};
       index = waiting_tasks_.erase(index);
+      fibers_.Start([this, attempt] {
+        EndAttempt(attempt, RunAttempt(attempt));
+        event_.Notify();
+      });
     }
   }
 
-  void PollAttempts() {
-    TaskMessage message;
-    message.mutable_poll()->set_is_cancelled(!status_.ok());
-    for (const uint64_t id : attempt_ids_) {
-      SentAttempt& attempt = service_.sent_attempts_.at(id);
-      if (attempt.report.has_ended()) continue;
-      const topology::Node* node =
-          resources_.control_client->GetMap()->FindNode(attempt.worker.node_id);
-      if (!IsLocal(attempt.worker) && (node == nullptr || node->is_down() ||
-                                       ++attempt.unanswered_poll_count > kMaxUnansweredPollCount)) {
-        attempt.report = MakeLostAttemptReport();
-      }
-      message.set_attempt_id(id);
-      resources_.transport->SendProtobuf(attempt.worker, rpc::Service::kBackup, message);
-    }
-    event_.Notify();
+  Status RunAttempt(const SentAttempt& attempt) {
+    TaskMessage::Start request;
+    *request.mutable_context() = context_;
+    *request.mutable_task() = tasks_[attempt.task_index];
+    return service_.attempts_.RunAttempt(attempt.worker, jobs::TaskMessage::Start::BACKUP, request,
+                                         reports_[attempt.task_index], [this] { return status_; });
   }
 
-  // Returns the rows of all tasks.
-  uint64_t CollectReports() {
-    uint64_t running_row_count = 0;
-    std::erase_if(attempt_ids_, [&](uint64_t id) {
-      SentAttempt& attempt = service_.sent_attempts_.at(id);
-      if (!attempt.report.has_ended()) {
-        running_row_count += attempt.report.row_count();
-        return false;
-      }
-      EndAttempt(attempt);
-      service_.sent_attempts_.erase(id);
-      return true;
-    });
-    return finished_row_count_ + running_row_count;
-  }
-
-  void EndAttempt(SentAttempt& attempt) {
+  void EndAttempt(const SentAttempt& attempt, const Status& status) {
     --attempt_counts_by_leaf_[attempt.leaf_id];
     const auto worker =
         attempt_counts_by_worker_.find({attempt.worker.shard, attempt.worker.node_id});
     if (worker != attempt_counts_by_worker_.end()) --worker->second;
-    const Status status = DecodeStatus(attempt.report.status());
-    if (status.ok()) {
-      finished_row_count_ += attempt.report.row_count();
-      reports_[attempt.task_index] = std::move(attempt.report);
-      return;
-    }
+    if (status.ok()) return;
+    reports_[attempt.task_index].Clear();
     waiting_tasks_.push_front(attempt.task_index);
     if (IsLocal(attempt.worker)) {
       if (!HasErrorCode(status, errors::kLostAttempt)) status_.Update(status);
@@ -183,21 +146,25 @@ class TaskService::Dispatcher {
   const size_t tasks_per_leaf_;
   std::vector<TaskReport> reports_;
   std::list<size_t> waiting_tasks_;
-  std::set<uint64_t> attempt_ids_;
   std::map<WorkerKey, size_t> attempt_counts_by_worker_;
   std::map<NodeId, size_t> attempt_counts_by_leaf_;
-  uint64_t finished_row_count_ = 0;
   Status status_;
   io::FiberEvent event_;
+  io::FiberGroup fibers_{resources_.environment.loop};
 };
 
-TaskService::TaskService(const Resources& resources, CatalogStore& store)
-    : resources_(resources),
-      store_(store),
-      next_attempt_id_(static_cast<uint32_t>((*resources.environment.random)())),
-      fibers_(resources.environment.loop) {
-  resources.transport->SetHandler(rpc::Service::kBackup,
-                                  [this](const rpc::Message& message) { HandleMessage(message); });
+TaskService::TaskService(const Resources& resources, CatalogStore& store,
+                         jobs::TaskService& attempts)
+    : resources_(resources), store_(store), attempts_(attempts) {
+  attempts.SetHandler<TaskMessage::Start, TaskReport>(
+      jobs::TaskMessage::Start::BACKUP,
+      [this](const TaskMessage::Start& request, const jobs::Attempt& attempt,
+             TaskReport& report) -> Status {
+        TL_ASSIGN_OR_RETURN(const BackupFiles files,
+                            BackupFiles::Locate(resources_, request.context().backup_name()));
+        return RunTask(
+            {resources_, store_, files, request, attempt.id, attempt.check_cancellation, report});
+      });
 }
 
 StatusOr<std::vector<TaskReport>> TaskService::RunTasks(const TaskContext& context,
@@ -205,61 +172,6 @@ StatusOr<std::vector<TaskReport>> TaskService::RunTasks(const TaskContext& conte
                                                         size_t tasks_per_leaf,
                                                         ProgressHandler on_progress) {
   return Dispatcher(*this, context, tasks, tasks_per_leaf).Run(on_progress);
-}
-
-void TaskService::HandleMessage(const rpc::Message& message) {
-  TaskMessage body;
-  if (!rpc::ParseProtobuf(message, body)) return;
-  if (body.has_start()) {
-    fibers_.Start(
-        [this, sender = message.sender, body = std::move(body)] { RunAttempt(sender, body); });
-  } else if (body.has_poll()) {
-    const auto attempt = received_attempts_.find({message.sender, body.attempt_id()});
-    if (attempt == received_attempts_.end()) {
-      return SendReport(message.sender, body.attempt_id(), MakeLostAttemptReport());
-    }
-    attempt->second.poll_time = resources_.environment.clock->GetMonotonicTime();
-    attempt->second.is_cancelled |= body.poll().is_cancelled();
-    SendReport(message.sender, body.attempt_id(), attempt->second.report);
-  } else if (const auto attempt = sent_attempts_.find(body.attempt_id());
-             attempt != sent_attempts_.end() && attempt->second.worker == message.sender &&
-             !attempt->second.report.has_ended()) {
-    attempt->second.unanswered_poll_count = 0;
-    attempt->second.report = std::move(*body.mutable_report());
-    if (attempt->second.report.has_ended()) attempt->second.completion->Notify();
-  }
-}
-
-void TaskService::RunAttempt(rpc::Endpoint sender, const TaskMessage& message) {
-  const io::Clock& clock = *resources_.environment.clock;
-  const auto [entry, is_new] = received_attempts_.try_emplace({sender, message.attempt_id()});
-  if (!is_new) return;
-  ReceivedAttempt& attempt = entry->second;
-  attempt.poll_time = clock.GetMonotonicTime();
-  const auto check_cancellation = [&] {
-    if (!attempt.is_cancelled && clock.GetMonotonicTime() < attempt.poll_time + kOrphanTimeout) {
-      return OkStatus();
-    }
-    return MakeError(errors::kLostAttempt, "the task was cancelled");
-  };
-  const Status status = [&]() -> Status {
-    TL_ASSIGN_OR_RETURN(const BackupFiles files,
-                        BackupFiles::Locate(resources_, message.start().context().backup_name()));
-    return RunTask({resources_, store_, files, message.start(), message.attempt_id(),
-                    check_cancellation, attempt.report});
-  }();
-  attempt.report.set_has_ended(true);
-  attempt.report.set_status(EncodeStatus(status));
-  SendReport(sender, message.attempt_id(), attempt.report);
-  received_attempts_.erase(entry);
-}
-
-void TaskService::SendReport(rpc::Endpoint receiver, uint64_t attempt_id,
-                             const TaskReport& report) const {
-  TaskMessage message;
-  message.set_attempt_id(attempt_id);
-  *message.mutable_report() = report;
-  resources_.transport->SendProtobuf(receiver, rpc::Service::kBackup, message);
 }
 
 }  // namespace twinleaf::ddl

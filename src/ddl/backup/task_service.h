@@ -4,16 +4,13 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <map>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "base/status.h"
 #include "ddl/backup/task.pb.h"
 #include "ddl/catalog_store.h"
-#include "io/fiber.h"
-#include "rpc/transport.h"
+#include "jobs/task_service.h"
 
 namespace twinleaf::ddl {
 
@@ -24,8 +21,8 @@ class TaskService {
   // Receives the rows that the tasks have processed so far. An error cancels them.
   using ProgressHandler = absl::FunctionRef<Status(uint64_t row_count)>;
 
-  // Both arguments must outlive this object.
-  TaskService(const Resources& resources, CatalogStore& store);
+  // The arguments must outlive this object.
+  TaskService(const Resources& resources, CatalogStore& store, jobs::TaskService& attempts);
 
   // Runs every task, at most `tasks_per_leaf` at a time for each leaf, and returns their reports.
   // Another aggregator that fails a task, as it does if it lacks the backup's files, gets no
@@ -38,33 +35,9 @@ class TaskService {
  private:
   class Dispatcher;
 
-  // An attempt that this thread has started on `worker`.
-  struct SentAttempt {
-    size_t task_index = 0;
-    rpc::Endpoint worker;
-    NodeId leaf_id = 0;
-    TaskReport report;
-    uint32_t unanswered_poll_count = 0;
-    io::FiberEvent* completion = nullptr;
-  };
-
-  // An attempt that runs on this thread.
-  struct ReceivedAttempt {
-    TaskReport report;
-    MonotonicTime poll_time;
-    bool is_cancelled = false;
-  };
-
-  void HandleMessage(const rpc::Message& message);
-  void RunAttempt(rpc::Endpoint sender, const TaskMessage& message);
-  void SendReport(rpc::Endpoint receiver, uint64_t attempt_id, const TaskReport& report) const;
-
   const Resources& resources_;
   CatalogStore& store_;
-  uint64_t next_attempt_id_;
-  std::map<uint64_t, SentAttempt> sent_attempts_;
-  std::map<std::pair<rpc::Endpoint, uint64_t>, ReceivedAttempt> received_attempts_;
-  io::FiberGroup fibers_;
+  jobs::TaskService& attempts_;
 };
 
 }  // namespace twinleaf::ddl

@@ -113,6 +113,8 @@ class Alteration {
                        "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
     TL_RETURN_IF_ERROR(UpdateColumnNames());
+    TL_RETURN_IF_ERROR(SetTtl(statement_.options, table_));
+    TL_RETURN_IF_ERROR(ChangeShardKey());
     TL_RETURN_IF_ERROR(AddNewConstraints());
     TL_RETURN_IF_ERROR(PlanColumnData());
     if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
@@ -160,6 +162,22 @@ class Alteration {
     const std::span secondary_indexes = std::span(table_.indexes).subspan(1);
     if (std::ranges::any_of(secondary_indexes, changes_class))
       std::ranges::stable_partition(secondary_indexes, was_not_null_key);
+  }
+
+  Status ChangeShardKey() {
+    if (statement_.shard_key.empty()) return OkStatus();
+    TL_RETURN_IF_ERROR(SetShardKey(statement_.shard_key, table_));
+    moves_rows_ |= !std::ranges::equal(
+        old_.shard_key, table_.shard_key, [this](uint32_t old_position, uint32_t position) {
+          return old_.columns[old_position].id == table_.columns[position].id;
+        });
+    // A unique index that only the old shard key made global can be stored with the rows.
+    for (Index& index : table_.indexes) {
+      const auto old_index = std::ranges::find(old_.indexes, index.id, &Index::id);
+      if (old_index != old_.indexes.end() && old_.RequiresGlobalIndex(*old_index))
+        index.is_global = false;
+    }
+    return OkStatus();
   }
 
   void ReplaceIndexes() {
@@ -306,6 +324,7 @@ class Alteration {
     TL_ASSIGN_OR_RETURN(Column column, BuildColumn(action.column, table_, builder_.evaluation()));
     column.id = current.id;
     column.initial_value = current.initial_value;
+    column.ttl_interval = current.ttl_interval;
     if (action.column.is_auto_increment) {
       column.sequence_id = current.sequence_id != 0 ? current.sequence_id : builder_.AllocateId();
     }
@@ -326,8 +345,14 @@ class Alteration {
                        "Cannot drop column '{}': needed in a foreign key constraint '{}'", name,
                        key.name);
     }
-    if (std::ranges::count(table_.shard_key, position) != 0 && table_.has_explicit_shard_key) {
+    if (std::ranges::count(table_.shard_key, position) != 0 && table_.has_explicit_shard_key &&
+        statement_.shard_key.empty()) {
       return MakeUnsupportedError("dropping a column of the SHARD KEY");
+    }
+    if (!table_.columns[position].ttl_interval.empty() && !statement_.options.ttl) {
+      return MakeError(errors::kInvalidArgument,
+                       "Cannot drop column '{}': needed in the TTL of table '{}'; add REMOVE TTL",
+                       name, table_.name);
     }
     std::vector<Column> columns = table_.columns;
     columns.erase(columns.begin() + position);

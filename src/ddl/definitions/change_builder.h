@@ -2,7 +2,9 @@
 #define TWINLEAF_DDL_DEFINITIONS_CHANGE_BUILDER_H_
 
 #include <cstdint>
+#include <functional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -31,6 +33,11 @@ class ChangeBuilder {
   // A job without steps is not started.
   Job& job() { return job_; }
   StatementResult& result() { return result_; }
+
+  // Without a probe, no table is large.
+  using SizeProbe = std::function<bool(const catalog::Table&)>;
+  void set_size_probe(SizeProbe probe) { size_probe_ = std::move(probe); }
+  bool IsTableLarge(const catalog::Table& table) const { return size_probe_ && size_probe_(table); }
 
   uint32_t AllocateId() { return editor_.AllocateId(); }
   // Sets what SHOW SCHEMA JOBS reports.
@@ -73,6 +80,7 @@ class ChangeBuilder {
   catalog::CatalogEditor editor_;
   Job job_;
   StatementResult result_;
+  SizeProbe size_probe_;
   bool accepts_defects_ = false;
 };
 

@@ -227,6 +227,37 @@ Status ValidateNewIndexName(std::string_view name, const Table& table) {
   return MakeError(errors::kDuplicateIndex, "Duplicate key name '{}'", name);
 }
 
+Status SetShardKey(const std::vector<std::string>& names, Table& table) {
+  if (names.empty()) return OkStatus();
+  if (table.is_reference) {
+    return MakeError(errors::kInvalidArgument, "A reference table cannot have a SHARD KEY");
+  }
+  table.has_explicit_shard_key = true;
+  table.shard_key.clear();
+  for (const std::string& name : names) {
+    const std::optional<uint32_t> position = table.FindColumn(name);
+    if (!position.has_value()) {
+      return MakeError(errors::kUnknownColumn, "Unknown column '{}' in 'SHARD KEY'", name);
+    }
+    if (std::ranges::count(table.shard_key, *position) != 0) {
+      return MakeError(errors::kInvalidArgument, "Column '{}' is repeated in the SHARD KEY", name);
+    }
+    table.shard_key.push_back(*position);
+  }
+  return OkStatus();
+}
+
+Status SetTtl(const sql::TableOptions& options, Table& table) {
+  if (!options.ttl) return OkStatus();
+  for (Column& column : table.columns) column.ttl_interval.clear();
+  if (options.ttl->interval.empty()) return OkStatus();
+  const std::optional<uint32_t> position = table.FindColumn(options.ttl->column);
+  if (!position)
+    return MakeError(errors::kUnknownColumn, "Unknown column '{}' in 'TTL'", options.ttl->column);
+  table.columns[*position].ttl_interval = options.ttl->interval;
+  return OkStatus();
+}
+
 Status AddConstraints(const sql::TableElements& elements, Table& table, ChangeBuilder& builder) {
   if (table.foreign_keys.size() + table.checks.size() + elements.foreign_keys.size() +
           elements.checks.size() >

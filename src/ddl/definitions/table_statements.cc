@@ -32,25 +32,6 @@ void SetTableName(const sql::TableName& name, Table& table) {
   table.name = name.name;
 }
 
-Status SetShardKey(const std::vector<std::string>& names, Table& table) {
-  if (names.empty()) return OkStatus();
-  if (table.is_reference) {
-    return MakeError(errors::kInvalidArgument, "A reference table cannot have a SHARD KEY");
-  }
-  table.has_explicit_shard_key = true;
-  for (const std::string& name : names) {
-    const std::optional<uint32_t> position = table.FindColumn(name);
-    if (!position.has_value()) {
-      return MakeError(errors::kUnknownColumn, "Unknown column '{}' in 'SHARD KEY'", name);
-    }
-    if (std::ranges::count(table.shard_key, *position) != 0) {
-      return MakeError(errors::kInvalidArgument, "Column '{}' is repeated in the SHARD KEY", name);
-    }
-    table.shard_key.push_back(*position);
-  }
-  return OkStatus();
-}
-
 StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableName& name,
                            const catalog::Database& database, ChangeBuilder& builder) {
   Table table{
@@ -66,6 +47,7 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
     TL_RETURN_IF_ERROR(InsertColumn(column, table.columns.size(), table, builder));
   }
   TL_RETURN_IF_ERROR(SetShardKey(statement.shard_key, table));
+  TL_RETURN_IF_ERROR(SetTtl(statement.options, table));
   TL_RETURN_IF_ERROR(AddConstraints(statement.elements, table, builder));
   for (size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].is_nullable == true && !columns[i].is_auto_increment &&

@@ -70,6 +70,11 @@ class TableValidator {
     if (table_.FindColumn(column.name) != position) {
       return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
     }
+    if (!column.ttl_interval.empty() && !column.type.HasDate()) {
+      return MakeError(errors::kInvalidArgument,
+                       "The TTL column '{}' must have the type DATE, DATETIME or TIMESTAMP",
+                       column.name);
+    }
     if (column.sequence_id != 0 && (table_.FindAutoIncrementColumn() != position ||
                                     !graph_.HasDependent(position, Kind::kIndex))) {
       return MakeError(errors::kInvalidAutoIncrement,

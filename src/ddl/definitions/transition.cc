@@ -8,6 +8,7 @@
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/revalidation.h"
 #include "ddl/definitions/table_editor.h"
+#include "ddl/jobs/sorted_index_build.h"
 #include "ddl/names.h"
 #include "execution/write/transitional_columns.h"
 #include "sql/formatter.h"
@@ -190,6 +191,7 @@ class TransitionPlanner {
     TL_RETURN_IF_ERROR(AddLockStep());
     AddRollbackSteps();
     AddPublicationSteps();
+    PlanSortedIndexBuild(old_, builder_);
     return OkStatus();
   }
 
@@ -294,21 +296,32 @@ class TransitionPlanner {
     task.add_column_ids(transition_.converted_columns.at(numbering->column_id));
   }
 
+  void AddRowSharingEndStep() {
+    Table unshared = old_;
+    if (transition_.numbering) LimitExplicitValues(unshared);
+    unshared.checks.push_back(
+        {std::string(execution::kUnsharedRowsCheckName), "true", true, SchemaState::kWriteOnly});
+    Step& step = *job_.add_steps();
+    step.set_is_reversible(true);
+    AddDefinition(unshared, step);
+  }
+
   Status AddPreparationStep() {
     TL_ASSIGN_OR_RETURN(const Table merged, MergeNewParts(SchemaState::kDeleteOnly));
     if (merged.columns.size() == old_.columns.size() &&
         merged.indexes.size() == old_.indexes.size()) {
       return OkStatus();
     }
+    // A shadow's entry is deleted only if it equals the encoding of the row. So the old primary
+    // index must not keep rows in the encoding of an earlier definition.
+    const bool rewrites_rows = !transition_.converted_columns.empty() ||
+                               !transition_.computed_columns.empty() ||
+                               !HaveSamePrimaryIndex(old_, new_);
+    if (rewrites_rows) AddRowSharingEndStep();
     Step& step = *job_.add_steps();
     step.set_is_reversible(true);
     AddDefinition(merged, step);
-    // A shadow's entry is deleted only if it equals the encoding of the row. So the old primary
-    // index must not keep rows in the encoding of an earlier definition.
-    if (transition_.converted_columns.empty() && transition_.computed_columns.empty() &&
-        HaveSamePrimaryIndex(old_, new_)) {
-      return OkStatus();
-    }
+    if (!rewrites_rows) return OkStatus();
     RowTask& task = AddTask(RowTask::REWRITE_ROWS, "", step);
     for (const Column& column : merged.columns) {
       if (transition_.converted_columns.contains(column.id) ||

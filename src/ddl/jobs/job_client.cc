@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "ddl/jobs/sorted_index_build.h"
 #include "ddl/migrations/view_migration.h"
 
 namespace twinleaf::ddl {
@@ -106,6 +107,9 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     }
     const WallTime now = resources_.environment.clock->GetWallTime();
     ChangeBuilder builder(*snapshot, session_, now, own_job);
+    builder.set_size_probe([this](const catalog::Table& table) {
+      return IsTableLarge(*resources_.data_client, table);
+    });
     JobEditor editor(*snapshot, builder.editor(), now);
     Job& job = builder.job();
     Status status = plan(builder);

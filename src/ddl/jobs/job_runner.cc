@@ -8,7 +8,9 @@
 #include "access/retry_reason.h"
 #include "base/errors.h"
 #include "ddl/jobs/cutover_completer.h"
+#include "ddl/jobs/leaf_worker.h"
 #include "ddl/jobs/row_task.h"
+#include "ddl/jobs/sorted_index_build.h"
 #include "ddl/jobs/task_executor.h"
 #include "ddl/migrations/job_migration.h"
 #include "ddl/parallel.h"
@@ -21,10 +23,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// By default a pair has 32 partitions, so a large cluster runs about one batch at a time on each
-// pair.
-constexpr uint32_t kMaxPartitionsPerCursor = 32;
-constexpr uint32_t kMinCursorCount = 8;
 constexpr size_t kConcurrentFenceCount = 4;
 constexpr Duration kMinTableLockTimeout = 100ms;
 constexpr Duration kMaxTableLockTimeout = 20s;
@@ -50,8 +48,8 @@ bool IsOwnerAlive(const Job& job, const topology::ClusterMap& map) {
 
 }  // namespace
 
-JobRunner::JobRunner(const Resources& resources, CatalogStore& store)
-    : resources_(resources), store_(store), fibers_(resources.environment.loop) {
+JobRunner::JobRunner(const Resources& resources, CatalogStore& store, jobs::TaskService& tasks)
+    : resources_(resources), store_(store), tasks_(tasks), fibers_(resources.environment.loop) {
   const auto start_jobs = [runner = weak_factory_.GetPointer()] {
     if (runner) runner->StartJobs();
   };
@@ -59,14 +57,9 @@ JobRunner::JobRunner(const Resources& resources, CatalogStore& store)
   resources.environment.loop->Post(start_jobs);
 }
 
-bool JobRunner::IsMaster() const {
-  return resources_.control_client->GetMap()->state().master_id() ==
-         resources_.control_client->GetNodeId();
-}
-
 void JobRunner::StartJobs() {
-  const bool is_takeover = !std::exchange(was_master_, IsMaster());
-  if (!IsMaster()) return;
+  const bool is_takeover = !std::exchange(was_master_, store_.IsMaster());
+  if (!store_.IsMaster()) return;
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
   if (!snapshot.ok()) {
     spdlog::error("Cannot read the schema jobs: {}", GetMessage(snapshot.status()));
@@ -86,7 +79,7 @@ void JobRunner::RunJob(uint64_t job_id, bool is_takeover) {
   Status last_error;
   const io::Clock& clock = *resources_.environment.clock;
   MonotonicTime error_deadline = MonotonicTime::max();
-  while (IsMaster()) {
+  while (store_.IsMaster()) {
     const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
     const Job* job = snapshot.ok() ? (*snapshot)->FindJob(job_id) : nullptr;
     if (job == nullptr || HasEnded(*job)) return;
@@ -162,6 +155,19 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   if ((commits_load || step.ends_under_table_lock()) && (table == nullptr || !table->lock)) {
     return MakeError(errors::kCorruption, "The table of schema job {} has no lock", job.id());
   }
+  const auto has_task = [&](RowTask::Kind kind) {
+    return !step.tasks().empty() && step.tasks(0).kind() == kind;
+  };
+  if (has_task(RowTask::SORT_INDEX_ENTRIES) && !job.has_loss_epoch_sum()) {
+    return store_.UpdateJob(job.id(), [&](Job stored_job, JobEditor& editor) {
+      if (!IsSameTask(stored_job, job) || stored_job.has_loss_epoch_sum())
+        return MakeChangedJobError(job.id());
+      stored_job.set_loss_epoch_sum(
+          topology::SumLossEpochs(resources_.control_client->GetMap()->state()));
+      editor.PutJob(std::move(stored_job));
+      return OkStatus();
+    });
+  }
   if (commits_load) {
     TL_RETURN_IF_ERROR(DecideLoad(
         resources_, table, step.tasks(0), [&] { return LockTable(job, *table); }, &failure));
@@ -184,7 +190,13 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
       // Only work on rows can stop a master, so one that stops during the waits above is not
       // counted.
       if (takeover_count != 0 && IsReversible(job)) return RecordTakeover(job.id(), takeover_count);
+      if (job.cursors().empty() && table != nullptr) TL_RETURN_IF_ERROR(PrepareTask(job, *table));
       failure = RunTaskSlice(next_job);
+      // The rows were read at different times, so only locks can tell whether the key is repeated.
+      if (has_task(RowTask::MERGE_RUNS) && access::DuplicateEntry::FromStatus(failure)) {
+        AbandonSortedIndexBuild(next_job);
+        failure = OkStatus();
+      }
     }
   }
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
@@ -197,6 +209,9 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   const auto store_progress = [&](const Job& stored_job, JobEditor& editor) -> Status {
     if (!IsSameTask(stored_job, job)) {
       return MakeChangedJobError(job.id());
+    }
+    if (IsReversible(job)) {
+      failure.Update(CheckSortedIndexBuild(next_job, resources_.control_client->GetMap()->state()));
     }
     if (!failure.ok()) return editor.RollBackJob(next_job, failure);
     if (std::ranges::all_of(next_job.cursors(), IsFinished)) return editor.AdvanceJob(next_job);
@@ -216,7 +231,7 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
 Status JobRunner::CheckTask(const Job& job) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const Job* stored_job = snapshot->FindJob(job.id());
-  if (IsMaster() && stored_job != nullptr && IsSameTask(*stored_job, job)) return OkStatus();
+  if (store_.IsMaster() && stored_job != nullptr && IsSameTask(*stored_job, job)) return OkStatus();
   return MakeChangedJobError(job.id());
 }
 
@@ -250,30 +265,55 @@ Status JobRunner::RaiseTableBarriers(const Step& step) {
                        fence);
 }
 
-Status JobRunner::RunTaskSlice(Job& job) {
-  if (job.cursors().empty()) {
-    const uint32_t partition_count = resources_.data_client->GetPartitionCount();
-    const uint32_t stride =
-        std::clamp(partition_count / kMinCursorCount, 1U, kMaxPartitionsPerCursor);
-    *job.mutable_cursors() = MakeCursors(0, partition_count, stride);
+Status JobRunner::PrepareTask(const Job& job, const catalog::Table& table) const {
+  const RowTask& task = job.steps(0).tasks(0);
+  // The fence before MERGE_RUNS has waited until all runs are in the row stores.
+  if (task.kind() != RowTask::SORT_INDEX_ENTRIES) return OkStatus();
+  execution::BackupScan scan{.change_log_id = task.change_log_id()};
+  scan.tables.push_back({table.GetPrimaryIndex().id});
+  return execution::StartBackupChangeLog(*resources_.data_client, scan);
+}
+
+bool JobRunner::RunsOnLeaves(const Job& job) {
+  const RowTask& task = job.steps(0).tasks(0);
+  // These only send commands to the leaves.
+  if (task.kind() == RowTask::RESTART_SEQUENCE || task.kind() == RowTask::INGEST_RUNS ||
+      task.kind() == RowTask::MERGE_RUNS) {
+    return false;
   }
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  const catalog::TablePointer table =
+      snapshot.ok() ? (*snapshot)->catalog->FindTable(job.table_id()) : nullptr;
+  if (table == nullptr) return true;
+  // Each leaf would claim its own block of the sequence, and leave a gap that shows in a small
+  // table.
+  const bool uses_sequence =
+      task.kind() == RowTask::ADVANCE_SEQUENCE ||
+      std::ranges::any_of(table->columns, [&](const catalog::Column& column) {
+        return column.sequence_id != 0 && std::ranges::count(task.column_ids(), column.id) != 0;
+      });
+  return !uses_sequence || IsTableLarge(*resources_.data_client, *table);
+}
+
+Status JobRunner::RunTaskSlice(Job& job) {
+  if (job.cursors().empty())
+    *job.mutable_cursors() = MakePassCursors(*resources_.control_client->GetMap());
+  const bool runs_on_leaves = RunsOnLeaves(job);
+  const MonotonicTime checkpoint_time =
+      resources_.environment.clock->GetMonotonicTime() + kCheckpointInterval;
   Status task_failure;
   const auto run_batch = [&](Cursor& cursor) {
-    Status status = RunBatch(job, cursor);
+    const Status status = AdvanceCursor(job, runs_on_leaves, checkpoint_time, cursor);
     // A task's own failure is final, also if it tells the client to retry.
     if (!status.ok() && EncodeStatus(status) == job.steps(0).tasks(0).failure())
       task_failure = status;
     // This node may only lack the newest version of a related table.
-    return HasErrorCode(status, errors::kStaleSchema)
-               ? MakeErrorFromText(errors::kRetryable, GetMessage(status))
-               : status;
+    return ConvertStaleSchemaError(status);
   };
   const PartitionTask task{
       .run_batch = run_batch,
       .check_cancellation = [&] { return task_failure.ok() ? CheckTask(job) : task_failure; },
       .limits = {.memory_timeout = kPersistentErrorTimeout}};
-  const MonotonicTime checkpoint_time =
-      resources_.environment.clock->GetMonotonicTime() + kCheckpointInterval;
   const Status status = RunTask(resources_.environment, task, *job.mutable_cursors(),
                                 job.cursors_size(), checkpoint_time);
   TL_RETURN_IF_ERROR(task_failure);
@@ -281,7 +321,8 @@ Status JobRunner::RunTaskSlice(Job& job) {
   return HasErrorCode(status, errors::kStaleSchema) ? OkStatus() : status;
 }
 
-Status JobRunner::RunBatch(const Job& job, Cursor& cursor) {
+Status JobRunner::AdvanceCursor(const Job& job, bool runs_on_leaves, MonotonicTime end_time,
+                                Cursor& cursor) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const catalog::TablePointer table = snapshot->catalog->FindTable(GetTaskTableId(job));
   if (table == nullptr) {
@@ -292,15 +333,17 @@ Status JobRunner::RunBatch(const Job& job, Cursor& cursor) {
                ? OkStatus()
                : MakeError(errors::kRetryable, "The task of schema job {} has ended", job.id());
   };
-  const io::Clock& clock = *resources_.environment.clock;
-  const MonotonicTime start_time = clock.GetMonotonicTime();
-  TL_RETURN_IF_ERROR(RunTaskBatch(resources_, *resources_.data_client->CreateSession(),
-                                  *snapshot->catalog, table, job.steps(0).tasks(0), cursor,
-                                  check_interrupt));
-  // Idling as long as the batch took halves the task's share, and slows it on a busy leaf.
-  if (!cursor.key().empty())
-    io::SleepFiber(std::min(clock.GetMonotonicTime() - start_time, kRetryDelay));
-  return OkStatus();
+  const RowTask& task = job.steps(0).tasks(0);
+  if (runs_on_leaves) {
+    Status status = RunSliceOnLeaf(tasks_, *resources_.control_client->GetMap(), *table, task,
+                                   end_time - resources_.environment.clock->GetMonotonicTime(),
+                                   cursor, check_interrupt);
+    // Only aggregators may use a table under LOCK TABLES, whose holder may be waiting for this job.
+    const bool may_be_locked = HasErrorCode(status, errors::kRetryable) &&
+                               resources_.has_session_locks && resources_.has_session_locks();
+    if (!may_be_locked || IsFinished(cursor) || !CheckTask(job).ok()) return status;
+  }
+  return RunPacedBatch(resources_, *snapshot->catalog, table, task, cursor, check_interrupt);
 }
 
 }  // namespace twinleaf::ddl

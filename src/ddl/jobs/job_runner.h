@@ -8,10 +8,12 @@
 #include "base/weak_pointer.h"
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
+#include "ddl/jobs/row_expiration.h"
 #include "ddl/load/load_commit.h"
 #include "ddl/migrations/collation_upgrader.h"
 #include "ddl/recovery/forced_recovery_job.h"
 #include "io/fiber.h"
+#include "jobs/task_service.h"
 
 namespace twinleaf::ddl {
 
@@ -20,11 +22,10 @@ namespace twinleaf::ddl {
 // harm: its catalog changes are compare-and-set, and its data steps are idempotent or fenced.
 class JobRunner {
  public:
-  // Both arguments must outlive this object.
-  JobRunner(const Resources& resources, CatalogStore& store);
+  // The arguments must outlive this object.
+  JobRunner(const Resources& resources, CatalogStore& store, jobs::TaskService& tasks);
 
  private:
-  bool IsMaster() const;
   void StartJobs();
   // With `is_takeover`, another master or an earlier boot has run the job.
   void RunJob(uint64_t job_id, bool is_takeover);
@@ -43,12 +44,18 @@ class JobRunner {
   StatusOr<execution::ExclusiveTableLock> LockTable(const Job& job, const catalog::Table& table);
   // Runs the current task for a limited time, and updates the cursors of `job`.
   Status RunTaskSlice(Job& job);
-  Status RunBatch(const Job& job, Cursor& cursor);
+  // Advances `cursor` on its leaf until about `end_time`, or by one batch on this thread.
+  Status AdvanceCursor(const Job& job, bool runs_on_leaves, MonotonicTime end_time, Cursor& cursor);
+  // Precedes the first batch of the current task.
+  Status PrepareTask(const Job& job, const catalog::Table& table) const;
+  bool RunsOnLeaves(const Job& job);
 
   const Resources& resources_;
   CatalogStore& store_;
   std::set<uint64_t> running_job_ids_;
   bool was_master_ = false;  // In the previous map.
+  jobs::TaskService& tasks_;
+  ExpirationScheduler expiration_scheduler_{resources_, store_, tasks_};
   LoadWatcher load_watcher_{resources_, store_};
   ForcedRecoveryJob forced_recovery_job_{resources_, store_};
   CollationUpgrader collation_upgrader_{resources_, store_};

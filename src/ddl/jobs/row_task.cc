@@ -10,7 +10,10 @@
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/jobs/job.h"
+#include "ddl/jobs/row_expiration.h"
+#include "ddl/jobs/sorted_index_build.h"
 #include "ddl/load/bulk_load.h"
+#include "ddl/parallel.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/recovery/key_change_record.h"
 #include "execution/statement.h"
@@ -39,7 +42,7 @@ struct ValueSink final : execution::ResultSink {
   Value value;
 };
 
-// Keeps the expressions of a job from blocking the master's loop.
+// Keeps the expressions of a job from blocking its thread's loop.
 class JobEvaluationHost final : public expression::EvaluationHost {
  public:
   JobEvaluationHost(const io::Environment& environment, absl::FunctionRef<Status()> check_interrupt)
@@ -89,6 +92,17 @@ class Batch {
         return RewriteRows();
       case RowTask::BUILD_INDEX:
         return BuildIndex();
+      case RowTask::SORT_INDEX_ENTRIES: {
+        TL_ASSIGN_OR_RETURN(const auto build, DecodeSortedIndexBuild(task_, *table_));
+        return SortIndexEntries(resources_, build, position_);
+      }
+      case RowTask::DELETE_CHANGED_ENTRIES: {
+        TL_ASSIGN_OR_RETURN(const auto build, DecodeSortedIndexBuild(task_, *table_));
+        return execution::DeleteChangedEntries(*resources_.data_client, build, max_row_count_,
+                                               position_);
+      }
+      case RowTask::EXPIRE_ROWS:
+        return ExpireRows(resources_, catalog, table_, max_row_count_, position_);
       case RowTask::VALIDATE_FOREIGN_KEY:
         return ValidateForeignKey(catalog);
       case RowTask::VALIDATE_CHECK:
@@ -164,7 +178,7 @@ class Batch {
     const auto index = std::ranges::find(table_->indexes, task_.storage_id(), &catalog::Index::id);
     if (index == table_->indexes.end()) return MakeMismatchError();
     return execution::BackfillIndexBatch(*resources_.data_client, session_, table_, *index,
-                                         max_row_count_, position_)
+                                         max_row_count_, position_, task_.change_log_id())
         .status();
   }
 
@@ -273,8 +287,11 @@ Status RunTaskBatch(const Resources& resources, access::DataSession& session,
                     const catalog::Catalog& catalog, const catalog::TablePointer& table,
                     const RowTask& task, Cursor& cursor,
                     absl::FunctionRef<Status()> check_interrupt) {
-  if (task.kind() == RowTask::INGEST_RUNS) {
-    TL_RETURN_IF_ERROR(IngestRuns(resources, *table, task.storage_id(), cursor));
+  if (task.kind() == RowTask::INGEST_RUNS || task.kind() == RowTask::MERGE_RUNS) {
+    const access::LoadStage stage =
+        task.kind() == RowTask::MERGE_RUNS ? access::LoadStage::kBuild : access::LoadStage::kIngest;
+    TL_RETURN_IF_ERROR(
+        AdvanceRuns(resources, *table, task.storage_id(), stage, cursor, check_interrupt));
     cursor.set_partition(cursor.end_partition());
     return OkStatus();
   }
@@ -294,6 +311,18 @@ Status RunTaskBatch(const Resources& resources, access::DataSession& session,
   cursor.set_partition(std::min(position.partition, cursor.end_partition()));
   cursor.set_key(position.key);
   cursor.set_row_count(position.row_count);
+  return OkStatus();
+}
+
+Status RunPacedBatch(const Resources& resources, const catalog::Catalog& catalog,
+                     const catalog::TablePointer& table, const RowTask& task, Cursor& cursor,
+                     absl::FunctionRef<Status()> check_interrupt) {
+  const io::Clock& clock = *resources.environment.clock;
+  const MonotonicTime start_time = clock.GetMonotonicTime();
+  TL_RETURN_IF_ERROR(RunTaskBatch(resources, *resources.data_client->CreateSession(), catalog,
+                                  table, task, cursor, check_interrupt));
+  if (!cursor.key().empty())
+    io::SleepFiber(std::min(clock.GetMonotonicTime() - start_time, kRetryDelay));
   return OkStatus();
 }
 

@@ -24,6 +24,12 @@ Status RunTaskBatch(const Resources& resources, access::DataSession& session,
                     const RowTask& task, Cursor& cursor,
                     absl::FunctionRef<Status()> check_interrupt);
 
+// Like RunTaskBatch(), but then idles as long as the batch took. That halves the task's share of a
+// leaf, and slows it on a busy one.
+Status RunPacedBatch(const Resources& resources, const catalog::Catalog& catalog,
+                     const catalog::TablePointer& table, const RowTask& task, Cursor& cursor,
+                     absl::FunctionRef<Status()> check_interrupt);
+
 }  // namespace twinleaf::ddl
 
 #endif  // TWINLEAF_DDL_JOBS_ROW_TASK_H_

@@ -168,15 +168,15 @@ Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t e
       entry_count, expected_entry_count);
 }
 
-Status IngestRuns(const Resources& resources, const catalog::Table& table, access::LoadId load_id,
-                  const Cursor& cursor) {
-  const auto ingest = [&](PartitionId partition) {
-    return AdvanceLoad(resources, table, partition, load_id, access::LoadStage::kIngest, OkStatus)
-        .status();
+Status AdvanceRuns(const Resources& resources, const catalog::Table& table, access::LoadId load_id,
+                   access::LoadStage stage, const Cursor& cursor,
+                   absl::FunctionRef<Status()> check_interrupt) {
+  const auto advance = [&](PartitionId partition) {
+    return AdvanceLoad(resources, table, partition, load_id, stage, check_interrupt).status();
   };
   return RunOncePerPartition(resources.environment,
                              MakeCursors(cursor.partition(), cursor.end_partition()), SIZE_MAX,
-                             kNoRetries, ingest);
+                             kNoRetries, advance);
 }
 
 }  // namespace twinleaf::ddl

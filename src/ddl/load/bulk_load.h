@@ -58,9 +58,10 @@ StatusOr<uint64_t> AdvanceLoad(const Resources& resources, const catalog::Table&
                                access::LoadStage stage,
                                absl::FunctionRef<Status()> check_interrupt);
 
-// Makes the in-sync copies of all partitions of `cursor` ingest the runs of a load.
-Status IngestRuns(const Resources& resources, const catalog::Table& table, access::LoadId load_id,
-                  const Cursor& cursor);
+// Brings a load to `stage` in the in-sync copies of all partitions of `cursor`.
+Status AdvanceRuns(const Resources& resources, const catalog::Table& table, access::LoadId load_id,
+                   access::LoadStage stage, const Cursor& cursor,
+                   absl::FunctionRef<Status()> check_interrupt);
 
 }  // namespace twinleaf::ddl
 

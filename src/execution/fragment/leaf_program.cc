@@ -48,6 +48,10 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadSchemaVersionCheckProgram();
     case ProgramKind::kRepair:
       return LoadRepairProgram();
+    case ProgramKind::kKeyScan:
+      return LoadKeyScanProgram(reader);
+    case ProgramKind::kIndexRun:
+      return LoadIndexRunProgram(reader);
     case ProgramKind::kRowBatch:
       return LoadRowBatchProgram(reader);
   }

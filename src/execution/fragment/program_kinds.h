@@ -26,6 +26,8 @@ enum class ProgramKind : uint8_t {
   kOwnWrites,
   kSchemaVersionCheck,
   kRepair,
+  kKeyScan,
+  kIndexRun,
 };
 
 // Returns the first bytes of the code of a program: the lowest cluster version that can express
@@ -48,6 +50,8 @@ LoadedProgramPointer LoadRepairProgram();
 LoadedProgramPointer LoadSchemaVersionCheckProgram();
 StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadKeyScanProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadIndexRunProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);
 
 }  // namespace twinleaf::execution

@@ -168,14 +168,20 @@ void RunBuilder::AddRow(RowView row) {
 void RunBuilder::Finish(access::LoadId load_id, LineRange lines, uint64_t earlier_run_count) {
   const uint64_t run_id =
       lines.first << kLineCountBitCount | std::min(lines.last - lines.first, kMaxLineCount);
+  for (size_t i = 0; i < writers_.size(); ++i) {
+    runs_[i] = EncodeRun(std::exchange(writers_[i], {}), load_id, run_id, earlier_run_count);
+  }
+}
+
+std::string EncodeRun(access::RunWriter writer, access::LoadId load_id, uint64_t run_id,
+                      uint64_t earlier_run_count) {
   const size_t block_size =
       std::min(kMaxBlockSize * kFullSizeRunCount / (earlier_run_count + 1), kMaxBlockSize);
-  for (size_t i = 0; i < writers_.size(); ++i) {
-    std::exchange(writers_[i], {})
-        .Finish(load_id, run_id, block_size, [&](std::string_view key, std::string_view value) {
-          AppendPair(key, value, &runs_[i]);
-        });
-  }
+  std::string run;
+  writer.Finish(load_id, run_id, block_size, [&](std::string_view key, std::string_view value) {
+    AppendPair(key, value, &run);
+  });
+  return run;
 }
 
 Status StoreRun(access::DataClient& client, const catalog::Table& table, PartitionId partition,

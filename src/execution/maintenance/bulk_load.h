@@ -22,6 +22,11 @@ struct LineRange {
   uint64_t last = 0;
 };
 
+// Returns the argument of StoreRun() for the entries of `writer`. `earlier_run_count` is about the
+// number of runs that the partition has already.
+std::string EncodeRun(access::RunWriter writer, access::LoadId load_id, uint64_t run_id,
+                      uint64_t earlier_run_count);
+
 // Turns rows into one run for each partition. It may be used on any thread.
 class RunBuilder {
  public:

@@ -5,9 +5,11 @@
 #include <utility>
 
 #include "execution/fragment/program_kinds.h"
+#include "execution/frame.h"
 #include "execution/malformed_error.h"
 #include "execution/recovery/move_record.h"
 #include "execution/sequences/sequence_allocators.h"
+#include "execution/statement.h"
 #include "execution/write/row_writer.h"
 #include "execution/write/write_graph.h"
 
@@ -20,6 +22,35 @@ constexpr size_t kMaxBatchSize = size_t{1} << 20;
 constexpr access::StatementOptions kRowBatchOptions{
     .timeout = std::chrono::milliseconds(300), .lock_wait_timeout = std::chrono::milliseconds(30)};
 constexpr Duration kMaxLockWaitTimeout = std::chrono::milliseconds(120);
+
+// The keys of a batch: those in `listed_keys`, or else those of `range`. With a `log_prefix`, the
+// latter come from that change log.
+class KeySource {
+ public:
+  KeySource(access::PartitionAccess& partition, const KeyRange& range,
+            const std::string& log_prefix, std::string_view listed_keys)
+      : listed_keys_(listed_keys), prefix_size_(log_prefix.size()) {
+    if (!listed_keys.empty()) return;
+    cursor_ =
+        partition.Scan({log_prefix + range.begin, log_prefix + range.end}, ScanDirection::kForward);
+  }
+
+  bool Next() {
+    if (is_list() ? listed_keys_.empty() : !cursor_->Next()) return false;
+    key_ = is_list() ? listed_keys_.ReadString() : cursor_->key().substr(prefix_size_);
+    return true;
+  }
+
+  bool is_list() const { return cursor_ == nullptr; }
+  std::string_view key() const { return key_; }
+  Status status() const { return is_list() ? OkStatus() : cursor_->status(); }
+
+ private:
+  ByteReader listed_keys_;
+  size_t prefix_size_;
+  std::unique_ptr<Cursor> cursor_;
+  std::string_view key_;
+};
 
 // Locks the next rows of a partition. It adds their entries to a local index if the code names one,
 // and otherwise outputs them. The last output record is the row count and the next key.
@@ -39,28 +70,29 @@ class RowBatchProgram : public access::LoadedProgram {
     access::PartitionAccess& partition = context.GetPartition(0);
     const bool adds_data = arguments.ReadBool();
     LocalEntryWriter entries(partition, /*partition_count=*/1);
-    const std::unique_ptr<Cursor> cursor = partition.Scan(range, ScanDirection::kForward);
+    const std::string log_prefix(arguments.ReadString());
+    KeySource keys(partition, range, log_prefix, arguments.remaining());
     uint64_t row_count = 0;
     size_t batch_size = 0;
     std::string value;
     Row row;
     bool holds_locks = false;
-    bool has_more = cursor->Next();
-    if (has_more && adds_data && partition.IsDiskNearlyFull()) {
-      return MakeError(
-          errors::kIo,
-          "No space left on device: the schema change does not fit the leaf of partition {}",
-          partition.GetPartitionId());
-    }
+    bool has_more = keys.Next();
+    if (has_more && adds_data) TL_RETURN_IF_ERROR(CheckDiskSpace(partition));
     for (; has_more && row_count < max_row_count && batch_size < kMaxBatchSize;
-         has_more = cursor->Next()) {
+         has_more = keys.Next()) {
+      if (!range.Contains(keys.key())) return MakeMalformedError("key of a row batch");
       // A batch that holds locks ends instead of waiting, or it could deadlock with a client.
-      Status status = partition.Lock(
-          cursor->key(), mode, holds_locks ? access::LockWait::kNoWait : access::LockWait::kWait);
-      if (holds_locks && HasErrorCode(status, errors::kLockNotAvailable)) break;
+      const bool waits = !holds_locks && !keys.is_list();
+      Status status = partition.Lock(keys.key(), mode,
+                                     waits ? access::LockWait::kWait : access::LockWait::kNoWait);
+      if (!waits && HasErrorCode(status, errors::kLockNotAvailable)) {
+        if (keys.is_list()) continue;
+        break;
+      }
       TL_RETURN_IF_ERROR(status);
       holds_locks = true;
-      TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(cursor->key(), &value));
+      TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(keys.key(), &value));
       if (!exists) continue;
       ++row_count;
       batch_size += value.size();
@@ -75,11 +107,11 @@ class RowBatchProgram : public access::LoadedProgram {
       }
       TL_RETURN_IF_ERROR(context.FlushOutputIfFull());
     }
-    TL_RETURN_IF_ERROR(cursor->status());
+    TL_RETURN_IF_ERROR(keys.status());
     ByteWriter writer(&context.GetOutput());
     writer.WriteBool(false);
     writer.WriteVarint(row_count);
-    writer.WriteString(has_more ? cursor->key() : "");
+    writer.WriteString(has_more ? keys.key() : "");
     return OkStatus();
   }
 
@@ -96,6 +128,9 @@ struct RowBatch {
   size_t local_index = 0;
   bool adds_data = false;  // Then it fails on a nearly full disk, which would stop the leaf.
   bool locks_exclusively = false;
+  // See KeySource. Listed rows that are locked are skipped.
+  catalog::StorageId change_log_id = 0;
+  std::span<const std::string> listed_keys = {};
   // The program for the mutations that the visitor makes.
   ProgramPointer mutation_program = MakeMutationProgram({{table->id, table->version}});
 };
@@ -117,6 +152,10 @@ StatusOr<CallResultPointer> StartRowBatch(const RowBatch& batch, std::string_vie
   writer.WriteBool(batch.locks_exclusively);
   writer.WriteString(start_key);
   writer.WriteBool(batch.adds_data);
+  writer.WriteString(batch.change_log_id == 0 ? "" : MakeKeyPrefix(batch.change_log_id));
+  for (const std::string& key : batch.listed_keys) {
+    if (key >= start_key) writer.WriteString(key);
+  }
 
   return channel.Call(program, arguments, targets, is_last);
 }
@@ -150,11 +189,7 @@ StatusOr<bool> RunRowBatch(const RowBatch& batch, access::DataClient& client,
   TablePosition next = position;
   // The first copy of a reference table stands for all, except that each has its own index entries.
   if (!batch.table->is_reference || batch.local_index != 0 || position.partition == 0) {
-    access::StatementOptions options = kRowBatchOptions;
-    options.timeout *= 1 << position.timeout_shift;
-    options.lock_wait_timeout =
-        std::min(options.lock_wait_timeout * (1 << position.timeout_shift), kMaxLockWaitTimeout);
-    CallChannel channel(&session, partition_count, options);
+    CallChannel channel(&session, partition_count, MakeBatchOptions(position));
     TL_RETURN_IF_ERROR(channel.Finish(CallRowBatch(batch, channel, visit, next)));
   }
   if (next.key.empty()) ++next.partition;
@@ -169,6 +204,22 @@ StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader) {
   TL_ASSIGN_OR_RETURN(catalog::TablePointer table, catalog::DecodeTable(reader.remaining()));
   if (local_index >= table->indexes.size()) return MakeMalformedError("row batch program");
   return std::make_shared<RowBatchProgram>(std::move(table), local_index);
+}
+
+access::StatementOptions MakeBatchOptions(const TablePosition& position) {
+  access::StatementOptions options = kRowBatchOptions;
+  options.timeout *= 1 << position.timeout_shift;
+  options.lock_wait_timeout =
+      std::min(options.lock_wait_timeout * (1 << position.timeout_shift), kMaxLockWaitTimeout);
+  return options;
+}
+
+Status CheckDiskSpace(const access::PartitionAccess& partition) {
+  if (!partition.IsDiskNearlyFull()) return OkStatus();
+  return MakeError(
+      errors::kIo,
+      "No space left on device: the schema change does not fit the leaf of partition {}",
+      partition.GetPartitionId());
 }
 
 KeyRange GetStorageRange(catalog::StorageId id) { return MakePrefixRange(MakeKeyPrefix(id)); }
@@ -208,14 +259,16 @@ StatusOr<AutoIncrementValue> ReadAutoIncrementValue(access::DataClient& client,
 
 StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSession& session,
                                   const catalog::TablePointer& table, const catalog::Index& index,
-                                  uint32_t max_row_count, TablePosition& position) {
+                                  uint32_t max_row_count, TablePosition& position,
+                                  catalog::StorageId change_log_id) {
   const size_t index_position =
       std::ranges::find(table->indexes, index.id, &catalog::Index::id) - table->indexes.begin();
   const IndexCodec codec(*table, table->indexes.at(index_position));
   const IndexCodec primary(*table, table->GetPrimaryIndex());
   return RunRowBatch(
-      {table, max_row_count, index.is_global ? 0 : index_position, /*adds_data=*/true}, client,
-      session,
+      {table, max_row_count, index.is_global ? 0 : index_position, /*adds_data=*/true,
+       /*locks_exclusively=*/false, change_log_id},
+      client, session,
       [&](const Row& row, EntryWriter& entries) -> Status {
         TL_RETURN_IF_ERROR(TableWriter::BackfillEntry(codec, row, entries));
         return codec.StoresRows() ? RecordCopy(primary, codec, row, entries) : OkStatus();
@@ -273,6 +326,52 @@ StatusOr<bool> RewriteRowBatch(access::DataClient& client, access::DataSession& 
         return writer.UpdateRow(row, new_row, entries);
       },
       position);
+}
+
+Status DeleteRowBatch(StatementContext& context, const catalog::Catalog& catalog,
+                      const plan::WriteTarget& target, std::span<const std::string> keys,
+                      const ColumnFilter& filter, TablePosition& position) {
+  WriteGraph graph;
+  TL_ASSIGN_OR_RETURN(const WritableTable* table,
+                      graph.AddTarget(target, /*changes_rows=*/true, catalog));
+  const RowBatch batch{.table = target.table,
+                       .max_row_count = static_cast<uint32_t>(keys.size()),
+                       .locks_exclusively = true,
+                       .listed_keys = keys,
+                       .mutation_program = graph.MakeProgram()};
+  for (const access::TableVersion& used : batch.mutation_program->tables) {
+    // These states are brief, and need the cooperation that only statements implement.
+    const catalog::TablePointer definition = catalog.FindTable(used.table_id);
+    if (definition->lock || definition->pending_cutover != catalog::PendingCutover::kNone) {
+      return MakeError(errors::kRetryable, "A job is locking table '{}'", definition->name);
+    }
+  }
+  const FrameLayout layout;
+  TablePosition next = position;
+  do {
+    CallChannel channel(context.session, context.client->GetPartitionCount(),
+                        MakeBatchOptions(position));
+    Frame frame(layout, context, channel, /*is_single_call=*/false);
+    uint64_t deleted_count = 0;
+    const auto delete_row = [&](Row row, EntryWriter& entries) -> Status {
+      if (table->is_cascade_target) {
+        // The action for an earlier row may have changed or deleted this one.
+        const Row locator = row;
+        TL_ASSIGN_OR_RETURN(const bool exists, table->writer.LockRow(locator, entries, &row));
+        if (!exists) return OkStatus();
+      }
+      if (!filter.Matches(*target.table, row[filter.position])) return OkStatus();
+      RowWriter writer(frame, entries);
+      Status status = writer.CheckForeignKeys(*table, row, {});
+      if (HasErrorCode(status, errors::kRowIsReferenced)) return OkStatus();
+      TL_RETURN_IF_ERROR(status);
+      ++deleted_count;
+      return writer.WriteRow(*table, row, {});
+    };
+    TL_RETURN_IF_ERROR(channel.Finish(CallRowBatch(batch, channel, delete_row, next)));
+    position.row_count += deleted_count;
+  } while (!next.key.empty());
+  return OkStatus();
 }
 
 }  // namespace twinleaf::execution

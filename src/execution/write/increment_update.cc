@@ -8,6 +8,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "execution/operators/key_intervals.h"
+#include "execution/write/transitional_columns.h"
 #include "types/conversion.h"
 #include "types/row_encoding.h"
 
@@ -270,6 +271,11 @@ StatusOr<IncrementResult> IncrementUpdate::TryIncrement(Frame& frame) const {
   KeyIntervals intervals;
   if (!EvaluateRanges(codec_, scan_->ranges, frame, &intervals).ok() || intervals.size() != 1 ||
       !intervals[0].is_point) {
+    return IncrementResult::kNeedsLock;
+  }
+  if (std::ranges::count(codec_.table().checks, kUnsharedRowsCheckName,
+                         &catalog::CheckConstraint::name) != 0 &&
+      !frame.partition()->HasIncrements(intervals[0].range.begin)) {
     return IncrementResult::kNeedsLock;
   }
   absl::InlinedVector<access::Increment, 2> increments;

@@ -20,6 +20,10 @@ inline constexpr std::string_view kReplacedDefaultCheckName = "replaced default 
 // be below those that writers with the previous definition have stored.
 inline constexpr std::string_view kPendingSequenceCheckName = "pending sequence ";
 
+// Marks a version whose counter updates begin to share no row. In the next one they are ordinary
+// updates, which would make the transactions that share a row deadlock.
+inline constexpr std::string_view kUnsharedRowsCheckName = "unshared rows ";
+
 // Returns the strict context in which the job and all writers evaluate the expressions of the
 // schema change of `table`. `now` is the statement time only if `table` has no change settings.
 expression::EvaluationContext MakeChangeContext(const catalog::Table& table, WallTime now,

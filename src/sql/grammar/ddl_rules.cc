@@ -189,12 +189,27 @@ bool AcceptCharacterSetOption(TokenStream& tokens, CharacterSetOptions& options)
   return true;
 }
 
+TtlOption ReadTtlOption(TokenStream& tokens) {
+  TtlOption ttl{tokens.ReadIdentifier()};
+  tokens.Expect("+ INTERVAL");
+  const uint64_t count = tokens.ReadInteger();
+  for (const char* unit : {"SECOND", "MINUTE", "HOUR", "DAY", "WEEK", "MONTH", "QUARTER", "YEAR"}) {
+    if (!tokens.Accept(unit)) continue;
+    ttl.interval = std::to_string(count) + " " + unit;
+    return ttl;
+  }
+  tokens.FailSyntax();
+  return ttl;
+}
+
 bool AcceptTableOption(TokenStream& tokens, TableOptions& options) {
   tokens.RefuseAny({"PARTITION BY", "TABLESPACE", "ENCRYPTION", "DATA DIRECTORY"});
   if (tokens.AcceptAny({"AUTO_INCREMENT =", "AUTO_INCREMENT"})) {
     options.auto_increment = tokens.ReadInteger();
   } else if (tokens.AcceptAny({"COMMENT =", "COMMENT"})) {
     options.comment = tokens.ReadString();
+  } else if (tokens.AcceptAny({"TTL =", "TTL"})) {
+    options.ttl = ReadTtlOption(tokens);
   } else if (tokens.AcceptAny({"ENGINE =", "ENGINE"})) {
     // These engines store what they are given, so a transactional table can stand in for them.
     const std::string engine = tokens.ReadLowerCaseName();
@@ -344,7 +359,12 @@ void ReadColumnAction(TokenStream& tokens, AlterAction action, AlterTable& alter
 
 // Starts after ADD.
 void ReadAddition(TokenStream& tokens, AlterTable& alter) {
-  tokens.RefuseAny({"PARTITION", "SHARD KEY"}, "ALTER TABLE ... ADD ");
+  tokens.RefuseAny({"PARTITION"}, "ALTER TABLE ... ADD ");
+  if (tokens.Accept("SHARD KEY")) {
+    if (!alter.shard_key.empty()) tokens.FailSyntax();
+    alter.shard_key = ReadParenthesizedList(tokens, ReadIdentifier);
+    return;
+  }
   if (IsConstraint(tokens)) {
     ReadConstraint(tokens, alter.added);
     return;
@@ -406,6 +426,8 @@ void ReadAlterClause(TokenStream& tokens, AlterTable& alter) {
       ReadDefault(tokens, action.column);
     }
     alter.actions.push_back(std::move(action));
+  } else if (tokens.Accept("REMOVE TTL")) {
+    alter.options.ttl.emplace();
   } else if (tokens.Accept("RENAME")) {
     ReadRenameAction(tokens, alter);
   } else if (!tokens.AcceptAny({"DISABLE KEYS", "ENABLE KEYS", "FORCE"}) &&

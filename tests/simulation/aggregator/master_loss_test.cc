@@ -64,17 +64,24 @@ TEST_P(JobTakeoverTest, JobIsRolledBackAfterFiveMastersWithoutACheckpoint) {
   StartSqlCluster({.partition_count = 2, .replication = {}});
   Execute("CREATE TABLE t (id INT PRIMARY KEY, value INT)");
   Execute("INSERT INTO t VALUES (0, 0)");
-  for (int row_count = 1; row_count < 16384; row_count *= 2) {
+  for (int row_count = 1; row_count < 8192; row_count *= 2) {
     Execute(fmt::format("INSERT INTO t SELECT id + {}, id FROM t", row_count));
   }
-  // The latency keeps the backfill running until it loses a pair.
+  // The latency lets row locks precede the backfill, which keep it running until it loses a pair.
   cluster_->fabric().SetLatency(30ms, 31ms);
-  client_->SendQuery("CREATE INDEX by_value ON t (value)");
-  cluster_->RunFor(1500ms);
+  const std::unique_ptr<TestClient> observer = Connect(0);
+  client_->SendQuery("CREATE GLOBAL INDEX by_value ON t (value)");
+  while (observer->Query("SHOW SCHEMA JOBS").find("build index") == std::string::npos) {
+    ASSERT_LT(cluster_->now(), 60s);
+  }
+  ASSERT_EQ(observer->Query("BEGIN"), "OK");
+  ASSERT_EQ(observer->Query("SELECT COUNT(*) FROM t WHERE id >= 8182 FOR UPDATE"), "10");
+  cluster_->RunFor(4s);
   simulation::SimulatedNode* const leaves[] = {&cluster_->GetLeaf(0),
                                                cluster_->FindPartner(cluster_->GetLeaf(0))};
   for (simulation::SimulatedNode* leaf : leaves) leaf->Kill();
   cluster_->fabric().SetLatency(50us, 200us);
+  ASSERT_EQ(observer->Query("ROLLBACK"), "OK");
   // The batch in flight gives up after 20 s, and the first checkpoint follows.
   cluster_->RunFor(30s);
   RestartMasters(GetParam().count, GetParam().interval);

@@ -1,5 +1,6 @@
 #include "tests/support/stepped_database/stepped_database.h"
 
+#include <algorithm>
 #include <type_traits>
 #include <variant>
 
@@ -10,6 +11,7 @@
 #include "ddl/migrations/view_migration.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/statement.h"
+#include "execution/write/transitional_columns.h"
 #include "planner/planner.h"
 #include "sql/parser.h"
 #include "types/format.h"
@@ -39,6 +41,11 @@ class TextSink : public execution::ResultSink {
 };
 
 void CheckOk(const Status& status) { TL_CHECK(status.ok(), "{}", GetMessage(status)); }
+
+bool IsEndingRowSharing(const catalog::TablePointer& table) {
+  return table != nullptr && std::ranges::count(table->checks, execution::kUnsharedRowsCheckName,
+                                                &catalog::CheckConstraint::name) != 0;
+}
 
 }  // namespace
 
@@ -124,6 +131,8 @@ Status SteppedDatabase::StartJob(absl::FunctionRef<Status(ddl::ChangeBuilder&)> 
   CheckOk(id.status());
   job_id_ = *id;
   Apply(builder.editor());
+  // Tests begin with the first version that has parts of the new definition.
+  while (IsEndingRowSharing(catalog()->FindTable(builder.job().table_id()))) AdvanceJob();
   return OkStatus();
 }
 

@@ -1,0 +1,48 @@
+#ifndef TWINLEAF_DDL_JOBS_LEAF_WORKER_H_
+#define TWINLEAF_DDL_JOBS_LEAF_WORKER_H_
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+
+#include "catalog/catalog.h"
+#include "ddl/context.h"
+#include "ddl/jobs/task_executor.h"
+#include "execution/sequences/sequence_cache.h"
+#include "jobs/task_service.h"
+
+// Runs passes over rows on the leaves that store them. See docs/internals/jobs.md.
+namespace twinleaf::ddl {
+
+// One job thread of a leaf. It coordinates the transactions of its batches itself.
+class LeafWorker {
+ public:
+  // The objects that are pointed to must outlive the worker.
+  LeafWorker(const io::Environment& environment, rpc::Transport* transport,
+             topology::ControlClient* control, access::DataClient* data_client);
+
+ private:
+  Status RunSlice(const TaskSlice& slice, const jobs::Attempt& attempt, Cursor& cursor);
+  StatusOr<catalog::CatalogPointer> GetCatalog();
+
+  execution::SequenceCache sequences_;
+  const Resources resources_;
+  uint64_t loss_epoch_sum_ = 0;
+  // Decoded only while there are tasks.
+  catalog::CatalogPointer catalog_;
+  io::Timer catalog_timer_;
+  jobs::TaskService tasks_;
+};
+
+// Divides the partitions among about as many cursors as the cluster has leaf threads.
+Cursors MakePassCursors(const topology::ClusterMap& map);
+
+// Runs batches of `task` on the leaf of the partition of `cursor`, until that partition or
+// `duration` ends or a batch fails. It advances `cursor` also then. Must be called on a fiber.
+Status RunSliceOnLeaf(jobs::TaskService& tasks, const topology::ClusterMap& map,
+                      const catalog::Table& table, const RowTask& task, Duration duration,
+                      Cursor& cursor, absl::FunctionRef<Status()> check_cancellation);
+
+}  // namespace twinleaf::ddl
+
+#endif  // TWINLEAF_DDL_JOBS_LEAF_WORKER_H_

@@ -1,0 +1,212 @@
+#include "ddl/jobs/row_expiration.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/errors.h"
+#include "ddl/definitions/column_definition.h"
+#include "ddl/jobs/leaf_worker.h"
+#include "ddl/names.h"
+#include "ddl/parallel.h"
+#include "execution/maintenance/key_scan.h"
+#include "execution/statement.h"
+#include "execution/table_codec.h"
+#include "sql/formatter.h"
+#include "sql/parser.h"
+#include "types/conversion.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSchedulingInterval = 1s;
+constexpr Duration kMinPassInterval = 5s;
+// A pass that deletes nothing is followed by a pause of this many times its duration.
+constexpr int kIdleFactor = 50;
+constexpr Duration kDeletionTime = 1ms;  // What the deletion of a row may take.
+constexpr Duration kMaxPassInterval = 6h;
+constexpr size_t kMaxConcurrentPassCount = 2;
+constexpr uint64_t kMaxScannedRowCount = 64 << 10;
+// A partition that is unavailable or locked for longer waits for the next pass.
+constexpr RetryLimits kPassLimits{.stall_timeout = 15s, .memory_timeout = 15s};
+
+StatusOr<execution::ColumnFilter> MakeExpirationFilter(const catalog::Table& table,
+                                                       uint32_t position,
+                                                       expression::EvaluationContext& evaluation) {
+  const catalog::Column& column = table.columns[position];
+  execution::ColumnFilter filter{position};
+  // NULL and the zero date never expire.
+  execution::AppendIndexKeyPart(GetZeroValue(column.type), column, 0, &filter.range.begin);
+  filter.range.begin += '\0';
+  filter.range.end = filter.range.begin;
+  TL_ASSIGN_OR_RETURN(const expression::ExpressionPtr expression,
+                      BindStoredExpression("now() - interval " + column.ttl_interval, table));
+  Value cutoff;
+  // No value is older than a cutoff outside the range of the type.
+  if (expression->Evaluate({}, evaluation, &cutoff).ok() && !cutoff.is_null() &&
+      AssignToColumn(expression->type(), column.type, {column.name, 1}, evaluation, &cutoff).ok()) {
+    filter.range.end.clear();
+    execution::AppendIndexKeyPart(cutoff, column, 0, &filter.range.end);
+    filter.range.end += '\0';
+  }
+  return filter;
+}
+
+bool IsRestricted(const Status& status) {
+  return HasErrorCode(status, errors::kRowIsReferenced) ||
+         HasErrorCode(status, errors::kCascadeTooDeep);
+}
+
+// Bisects `keys` to isolate the rows whose cascades fail.
+Status DeleteUnrestrictedRows(std::span<const std::string> keys,
+                              absl::FunctionRef<Status(std::span<const std::string>)> delete_rows) {
+  if (keys.empty()) return OkStatus();
+  if (Status status = delete_rows(keys); !IsRestricted(status)) return status;
+  if (keys.size() == 1) return OkStatus();
+  TL_RETURN_IF_ERROR(DeleteUnrestrictedRows(keys.first(keys.size() / 2), delete_rows));
+  return DeleteUnrestrictedRows(keys.subspan(keys.size() / 2), delete_rows);
+}
+
+}  // namespace
+
+Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
+                  const catalog::TablePointer& table, uint32_t max_row_count,
+                  execution::TablePosition& position) {
+  const std::optional<uint32_t> column = table->FindTtlColumn();
+  if (!column) return MakeError(errors::kCorruption, "Table '{}' has no TTL", table->name);
+  // A deletion from the first copy of a reference table reaches all copies.
+  if (table->is_reference && position.partition != 0) {
+    position.AdvanceTo("");
+    return OkStatus();
+  }
+  access::DataClient& client = *resources.data_client;
+  expression::EvaluationContext evaluation;
+  evaluation.strict = true;
+  evaluation.statement_time = resources.environment.clock->GetWallTime();
+  TL_ASSIGN_OR_RETURN(const execution::ColumnFilter filter,
+                      MakeExpirationFilter(*table, *column, evaluation));
+  TL_ASSIGN_OR_RETURN(const execution::ScannedKeys scanned,
+                      execution::ScanKeys(client, *table,
+                                          {position.partition, position.key, filter,
+                                           kMaxScannedRowCount, max_row_count}));
+  if (!scanned.keys.empty()) {
+    // The plan has the rules for the tables that foreign key actions change.
+    TL_ASSIGN_OR_RETURN(const sql::Statement statement,
+                        sql::ParseStatement("DELETE FROM " + sql::QuoteIdentifier(table->name)));
+    TL_ASSIGN_OR_RETURN(
+        const planner::StatementPlan plan,
+        planner::PlanStatement(statement, {.catalog = &catalog, .database = table->database}));
+    const plan::WriteTarget& target = std::get<plan::Modify>(plan.statement.body).targets.front();
+    const std::unique_ptr<access::DataSession> session = client.CreateSession();
+    execution::StatementContext context{.client = &client,
+                                        .session = session.get(),
+                                        .sequences = resources.sequences,
+                                        .evaluation = &evaluation};
+    TL_RETURN_IF_ERROR(DeleteUnrestrictedRows(scanned.keys, [&](std::span<const std::string> keys) {
+      return execution::DeleteRowBatch(context, catalog, target, keys, filter, position);
+    }));
+  }
+  position.AdvanceTo(scanned.next_key);
+  return OkStatus();
+}
+
+ExpirationScheduler::ExpirationScheduler(const Resources& resources, CatalogStore& store,
+                                         jobs::TaskService& tasks)
+    : resources_(resources),
+      store_(store),
+      tasks_(tasks),
+      timer_(resources.environment.loop),
+      fibers_(resources.environment.loop, kMaxConcurrentPassCount) {
+  timer_.StartPeriodic(kSchedulingInterval, [this] { StartDuePasses(); });
+}
+
+catalog::TablePointer ExpirationScheduler::FindExpiringTable(TableId id) {
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  if (!store_.IsMaster() || !snapshot.ok()) return nullptr;
+  const catalog::TablePointer table = (*snapshot)->catalog->FindTable(id);
+  // RESTORE and loads count the rows of their internal tables.
+  const bool expires_rows = table != nullptr && table->FindTtlColumn() &&
+                            !IsInternalName(table->database) && !IsInternalName(table->name) &&
+                            !IsUnfinishedTableName(table->name);
+  return expires_rows ? table : nullptr;
+}
+
+void ExpirationScheduler::StartDuePasses() {
+  if (!store_.IsMaster()) return;
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  if (!snapshot.ok()) return;
+  const MonotonicTime now = resources_.environment.clock->GetMonotonicTime();
+  const catalog::Catalog& catalog = *(*snapshot)->catalog;
+  if (std::exchange(catalog_version_, catalog.version()) != catalog.version()) {
+    for (const auto& [id, table] : catalog.tables()) {
+      if (table->FindTtlColumn()) due_times_.try_emplace(id, now);
+    }
+    std::erase_if(due_times_, [&](const auto& entry) {
+      return entry.second != MonotonicTime::max() && FindExpiringTable(entry.first) == nullptr;
+    });
+  }
+  for (auto& [id, due_time] : due_times_) {
+    if (due_time > now) continue;
+    due_time = MonotonicTime::max();
+    fibers_.StartOrQueue([this, table_id = id] { RunPass(table_id); });
+  }
+}
+
+void ExpirationScheduler::RunPass(TableId id) {
+  const io::Clock& clock = *resources_.environment.clock;
+  const MonotonicTime start_time = clock.GetMonotonicTime();
+  RowTask task;
+  task.set_kind(RowTask::EXPIRE_ROWS);
+  Duration scan_time{};  // The sum over all cursors.
+  const auto run_slice = [&](Cursor& cursor) {
+    const catalog::TablePointer table = FindExpiringTable(id);
+    if (table == nullptr) {
+      cursor.set_partition(cursor.end_partition());
+      return OkStatus();
+    }
+    const MonotonicTime slice_time = clock.GetMonotonicTime();
+    const uint64_t earlier_count = cursor.row_count();
+    const Status status = RunSliceOnLeaf(tasks_, *resources_.control_client->GetMap(), *table, task,
+                                         kCheckpointInterval, cursor, OkStatus);
+    // Deletions and retries are not overhead, so they earn no pause.
+    const Duration deletion_time =
+        kDeletionTime * static_cast<int64_t>(cursor.row_count() - earlier_count);
+    if (status.ok()) scan_time += clock.GetMonotonicTime() - slice_time - deletion_time;
+    return ConvertStaleSchemaError(status);
+  };
+  const Cursors ranges = MakePassCursors(*resources_.control_client->GetMap());
+  Status status;
+  uint64_t deleted_count = 0;
+  const auto run_range = [&](size_t index) {
+    const Cursor& range = ranges[static_cast<int>(index)];
+    // An error in one partition must not keep the rows of the others.
+    for (PartitionId partition = range.partition(); partition < range.end_partition();
+         ++partition) {
+      Cursors cursors = MakeCursors(partition, partition + 1);
+      status.Update(RunTask(resources_.environment, {.run_batch = run_slice, .limits = kPassLimits},
+                            cursors, 1));
+      deleted_count += cursors[0].row_count();
+    }
+    return OkStatus();
+  };
+  RunInParallel(resources_.environment.loop, ranges.size(), ranges.size(), run_range).IgnoreError();
+  const MonotonicTime now = clock.GetMonotonicTime();
+  if (!status.ok()) {
+    spdlog::warn("The TTL of table {} has skipped rows after error {}", id,
+                 GetErrorCode(status).number);
+  }
+  if (deleted_count != 0) {
+    spdlog::info("The TTL of table {} has deleted {} rows in {} ms", id, deleted_count,
+                 (now - start_time) / 1ms);
+  }
+  due_times_[id] =
+      now + std::clamp(kIdleFactor * scan_time / ranges.size(), kMinPassInterval, kMaxPassInterval);
+}
+
+}  // namespace twinleaf::ddl

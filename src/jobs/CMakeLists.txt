@@ -1,0 +1,1 @@
+twinleaf_add_library(jobs twinleaf_topology)

@@ -1,0 +1,148 @@
+// The table option TTL.
+
+#include "tests/simulation/aggregator/cluster_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::StartsWith;
+
+class RowExpirationTest : public ClusterFixture {
+ protected:
+  void SetUp() override { StartSqlCluster({.leaf_count = 2, .partition_count = 4}); }
+
+  void CreateEvents() {
+    Execute(
+        "CREATE TABLE events (id INT PRIMARY KEY, time DATETIME(3), GLOBAL KEY by_time (time)) TTL "
+        "= time + INTERVAL 2 DAY");
+  }
+
+  void WaitForPass() { cluster_->RunFor(8s); }
+
+  std::string ListIds(std::string_view table) {
+    return Query(fmt::format("SELECT GROUP_CONCAT(id ORDER BY id) FROM {}", table));
+  }
+};
+
+TEST_F(RowExpirationTest, OnlyExpiredRowsAreDeleted) {
+  Execute("SET sql_mode = ''");
+  CreateEvents();
+  Execute("CREATE TABLE keyless (id INT, time TIMESTAMP NULL) TTL = time + INTERVAL 48 HOUR");
+  Execute(
+      "CREATE REFERENCE TABLE copied (id INT PRIMARY KEY, time DATE) TTL time + INTERVAL 2 DAY");
+  Execute("CREATE TABLE ancient (id INT, time TIMESTAMP NULL) TTL = time + INTERVAL 900 YEAR");
+  for (const char* table : {"events", "keyless", "copied", "ancient"}) {
+    Execute(
+        fmt::format("INSERT INTO {} VALUES (1, NOW() - INTERVAL 3 DAY), (2, NOW()), (3, NULL), (4, "
+                    "'0000-00-00'), (5, '1999-01-01'), (6, NOW() + INTERVAL 1 DAY)",
+                    table));
+  }
+  Execute("INSERT INTO events VALUES (7, NOW() - INTERVAL 2 DAY + INTERVAL 10 SECOND)");
+  WaitForPass();
+  EXPECT_EQ(ListIds("events"), "2,3,4,6,7");
+  EXPECT_EQ(ListIds("keyless"), "2,3,4,6");
+  EXPECT_EQ(ListIds("copied"), "2,3,4,6");
+  EXPECT_EQ(ListIds("ancient JOIN copied USING (id)"), "2,3,4,6");
+  EXPECT_EQ(ListIds("ancient"), "1,2,3,4,5,6");
+  WaitForPass();
+  EXPECT_EQ(ListIds("events FORCE INDEX (by_time) WHERE time > '1990-01-01'"), "2,6");
+}
+
+TEST_F(RowExpirationTest, ForeignKeysActAsForADelete) {
+  CreateEvents();
+  Execute(
+      "CREATE TABLE details (id INT PRIMARY KEY, event INT REFERENCES events (id) ON DELETE "
+      "CASCADE)");
+  Execute(
+      "CREATE TABLE notes (id INT PRIMARY KEY, event INT REFERENCES events (id) ON DELETE SET "
+      "NULL)");
+  Execute(
+      "CREATE TABLE holds (event INT REFERENCES events (id), detail INT REFERENCES details (id))");
+  Execute("BEGIN");
+  for (int id = 1; id <= 12; ++id) {
+    Execute(fmt::format("INSERT INTO events VALUES ({}, '1999-01-01')", id));
+  }
+  Execute("INSERT INTO details SELECT id, id FROM events");
+  Execute("INSERT INTO notes SELECT id, id FROM events");
+  Execute("INSERT INTO holds VALUES (3, NULL), (NULL, 5)");
+  Execute("COMMIT");
+  WaitForPass();
+  EXPECT_EQ(ListIds("events"), "3,5");
+  EXPECT_EQ(ListIds("details"), "3,5");
+  EXPECT_EQ(ListIds("notes WHERE event IS NOT NULL"), "3,5");
+  Execute("DELETE FROM holds WHERE detail = 5");
+  WaitForPass();
+  EXPECT_EQ(ListIds("events"), "3");
+}
+
+TEST_F(RowExpirationTest, ACascadeWithinTheTableDeletesEachRowOnce) {
+  Execute(
+      "CREATE TABLE tree (id INT PRIMARY KEY, parent INT REFERENCES tree (id) ON DELETE SET NULL, "
+      "time DATE) TTL = time + INTERVAL 2 DAY");
+  Execute("BEGIN");
+  for (int id = 1; id <= 20; ++id) {
+    Execute(fmt::format(
+        "INSERT INTO tree VALUES ({0}, NULLIF({0} - 1, 0), IF({0} < 20, '1999-01-01', NULL))", id));
+  }
+  Execute("COMMIT");
+  WaitForPass();
+  cluster_->RunFor(30s);
+  EXPECT_EQ(ListIds("tree"), "20");
+  EXPECT_EQ(ListIds("tree FORCE INDEX (parent) WHERE parent IS NULL"), "20");
+}
+
+TEST_F(RowExpirationTest, LockedRowsAndTablesAreKept) {
+  Execute("CREATE TABLE events (id INT PRIMARY KEY, time DATETIME)");
+  Execute("INSERT INTO events VALUES (1, '1999-01-01'), (2, '1999-01-01')");
+  const std::unique_ptr<TestClient> holder = Connect(1);
+  Execute("LOCK TABLES events WRITE");
+  Execute("ALTER TABLE events TTL = time + INTERVAL 1 DAY");
+  WaitForPass();
+  EXPECT_EQ(ListIds("events"), "1,2");
+  Execute("UPDATE events SET time = NOW() - INTERVAL 1 DAY + INTERVAL 2 SECOND");
+  Execute("UNLOCK TABLES");
+  ASSERT_EQ(holder->Query("BEGIN"), "OK");
+  ASSERT_THAT(holder->Query("UPDATE events SET time = NOW() WHERE id = 1"), StartsWith("OK 1"));
+  WaitForPass();
+  ASSERT_EQ(holder->Query("COMMIT"), "OK");
+  WaitForPass();
+  EXPECT_EQ(ListIds("events"), "1");
+}
+
+TEST_F(RowExpirationTest, RowsExpireAfterFailovers) {
+  CreateEvents();
+  Execute("INSERT INTO events VALUES (1, NULL)");
+  for (int id = 2; id <= 9; ++id) {
+    Execute(fmt::format("INSERT INTO events VALUES ({}, NOW() - INTERVAL 172797 SECOND)", id));
+  }
+  cluster_->GetMaster().Kill();
+  cluster_->RunFor(3s);
+  cluster_->GetLeaf(0).Kill();
+  cluster_->RunFor(25s);
+  EXPECT_EQ(ListIds("events"), "1");
+}
+
+TEST_F(RowExpirationTest, TheOptionFollowsItsColumn) {
+  CreateEvents();
+  Execute("ALTER TABLE events CHANGE time created TIMESTAMP NULL FIRST");
+  Execute("CREATE TABLE copy LIKE events");
+  EXPECT_THAT(Query("SHOW CREATE TABLE copy"), HasSubstr(" TTL=`created` + INTERVAL 2 DAY */"));
+  EXPECT_THAT(Query("ALTER TABLE events DROP created"), HasSubstr("needed in the TTL"));
+  EXPECT_THAT(Query("ALTER TABLE events MODIFY created BIGINT"), HasSubstr("must have the type"));
+  EXPECT_THAT(Query("ALTER TABLE events TTL = id + INTERVAL 1 DAY"),
+              HasSubstr("must have the type"));
+  EXPECT_THAT(Query("ALTER TABLE events TTL = absent + INTERVAL 1 DAY"), StartsWith("ERROR 1054"));
+  EXPECT_THAT(Query("ALTER TABLE events TTL = created + INTERVAL -1 DAY"),
+              StartsWith("ERROR 1064"));
+  Execute("ALTER TABLE events REMOVE TTL");
+  Execute("INSERT INTO events VALUES ('1999-01-01', 1)");
+  WaitForPass();
+  EXPECT_EQ(ListIds("events"), "1");
+  EXPECT_THAT(Query("SHOW CREATE TABLE events"), Not(HasSubstr("TTL")));
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
