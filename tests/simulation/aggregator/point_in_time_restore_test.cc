@@ -1,8 +1,11 @@
 // RESTORE ... UNTIL gives a consistent state at every archived moment, and refuses all others.
 
+#include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "tests/simulation/aggregator/log_archive_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -155,6 +158,31 @@ TEST_F(PointInTimeRestoreTest, LoadsAndLargeTransactionsAreAtomic) {
                        20);
   EXPECT_THAT(Query("SHOW SCHEMA JOBS"), HasSubstr("LOAD DATA"));
   ExpectAtomicRestores("DELETE FROM t WHERE id % 3 = 0", 2);
+
+  // A load counts from its commit, although no partition has ingested it then.
+  Execute("DELETE FROM t WHERE id >= 0");
+  bool is_committing = false;
+  cluster_->AddMapListener([&](const topology::ClusterMap& map) {
+    if (catalog::Catalog::Decode(map.state().catalog()).value()->table_locks().empty() ||
+        std::exchange(is_committing, true)) {
+      return;
+    }
+    for (auto* leaf : cluster_->leaves()) leaf->disk().SetIngestionBlocked(true);
+  });
+  const std::unique_ptr<TestClient> loader = Connect(0);
+  loader->SetLocalFile(file);
+  loader->SendQuery("LOAD DATA LOCAL INFILE 'f' INTO TABLE t (id, @text)");
+  io::EventLoop* loop = cluster_->client_environment().loop;
+  io::FiberGroup fibers(loop);
+  loop->Post([&] { fibers.Start([&] { EXPECT_EQ(loader->ReadAnswer(), "OK 1000"); }); });
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return is_committing; }));
+  cluster_->RunFor(1s);
+  const int64_t time = ReadTime();
+  cluster_->RunFor(100ms);
+  for (auto* leaf : cluster_->leaves()) leaf->disk().SetIngestionBlocked(false);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return fibers.size() == 0; }));
+  ASSERT_THAT(RestoreCopy(time), StartsWith("OK"));
+  EXPECT_EQ(DumpDatabase("copy"), DumpDatabase("shop"));
 }
 
 TEST_F(PointInTimeRestoreTest, TableIsRestoredBesideTheOriginalOrAfterItsDrop) {
