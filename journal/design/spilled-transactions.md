@@ -41,6 +41,11 @@ One run on a busy machine, with 4 million rows of 250 bytes, 4 leaves, 8 partiti
 
 The random fault test passed 750 seeds with thresholds of 0 to 400 bytes.
 
+A script of batch jobs over 4 million orders took 199 s with 2 leaves of 2 GiB and 16 partitions, at a load average of 40 on 32 cores.
+Point reads waited for up to 0.49 s, and an independent `fdatasync` for 0.16 s at most. In an earlier run the master once declared a leaf
+stalled, which rolled back one statement. The probable cause is that eight branches each released 90,000 locks in one iteration of the
+loop. They now take turns; the effect of that is not measured.
+
 ## What remains
 
 - The closed timestamp waits while the committed rows are applied. To avoid that, readers of the log must take the rows from the staged

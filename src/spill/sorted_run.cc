@@ -133,7 +133,7 @@ StatusOr<std::shared_ptr<const FileRun>> FileRun::Builder::Finish() {
   if (!block_.empty()) TL_RETURN_IF_ERROR(WriteBlock());
   TL_RETURN_IF_ERROR(run_->file_->Flush(mode_));
   size_t size = run_->handles_.capacity() * sizeof(BlockHandle);
-  for (const std::string& key : run_->last_keys_) size += sizeof(key) + key.size();
+  for (const std::string& key : run_->last_keys_) size += sizeof(std::string) + key.size();
   if (is_searchable_) size += std::min(run_->max_block_size_, kMaxCachedBlockSize);
   run_->memory_.ForceResize(size);
   return std::move(run_);
