@@ -20,7 +20,7 @@ pair, and fails after 60 s.
 
 ## What was not built
 
-The tasks still run on an aggregator, and a schema job stores its cursors in the catalog every two seconds. The target is that
+A later change moved the passes [to the leaves](jobs-on-leaves.md). Before it, the tasks ran on an aggregator, and a schema job stored its cursors in the catalog every two seconds. The target is that
 the primary of each partition runs the task, and logs the cursor with the batch. That needs a leaf that can start
 transactions, because the entries of a global index and the parents of a foreign key are in other partitions. Logging the
 cursor alone was rejected: it turns each validation batch, which writes nothing today, into a log record, and gains nothing
