@@ -18,7 +18,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [AUTO_INCREMENT without a master or a single pair](design/auto-increment.md)
 - [Backup format and restore](design/backup.md)
 - [The baseline and what later changes gained](design/baseline.md)
+- [The binary log, and replication from MySQL](design/binary-log.md)
 - [Loading more rows than a transaction holds](design/bulk-load.md)
+- [Busy polling](design/busy-polling.md)
 - [Client sessions](design/client-sessions.md)
 - [Cluster versions](design/cluster-versions.md)
 - [Reading the code against what it relies on](design/code-review.md)
@@ -39,15 +41,19 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Fewer partitions and rounds for each read](design/fan-out.md)
 - [A takeover fences all witnesses](design/fence-quorum.md)
 - [Deciding and reporting transactions after FORCE](design/forced-transactions.md)
+- [Group commit and short poll intervals](design/group-commit.md)
 - [Heavy clients](design/heavy-clients.md)
 - [The host's environment](design/host-environment.md)
 - [The independent check](design/independent-check.md)
 - [Choosing an index](design/index-choice.md)
+- [Row passes on the leaves, and indexes from sorted runs](design/jobs-on-leaves.md)
 - [Where joins run, and in which order](design/join-planning.md)
 - [Large commits](design/large-commits.md)
 - [REPEATABLE READ without pinning every leaf](design/lazy-snapshots.md)
 - [Reading files for LOAD DATA](design/load-data.md)
+- [A quorum for the expiry of a table lock](design/lock-expiry-quorum.md)
 - [Lock scheduling and handover](design/lock-scheduling.md)
+- [The log archive](design/log-archive.md)
 - [Retaining and reading the log](design/log-retention.md)
 - [Witnesses store the records of a solo primary](design/log-witnesses.md)
 - [Locks that pass to another session](design/lost-locks.md)
@@ -70,6 +76,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The full topology on separate machines](design/separate-machines.md)
 - [Plans address one flat array of slots](design/slot-plans.md)
 - [Snapshots across leaves](design/snapshots.md)
+- [Transactions that exceed the memory](design/spilled-transactions.md)
+- [Spilling operators](design/spilling-operators.md)
 - [How SQL answers are checked](design/sql-answers.md)
 - [SQL in the simulator](design/sql-in-the-simulator.md)
 - [Statements that were accepted without their effect](design/statements-without-effect.md)
@@ -89,14 +97,13 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
+- [The binary log omits the values that a schema change computes (open)](bugs/open/binary-log-omits-computed-values.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
-- [FORCE can commit a refused write from stale disk images (open)](bugs/open/force-revives-refused-write-after-stale-images.md)
 - [No search uses a global key with a prefix (open)](bugs/open/global-prefix-key-unused.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
-- [A partitioned aggregator ignores table locks and account changes (open)](bugs/open/partitioned-aggregator-ignores-locks.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
@@ -244,7 +251,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [FORCE preferred an emptied copy to the stale partner](bugs/fixed/recovery/force-prefers-emptied-copy.md)
 - [FORCE promoted an empty spare](bugs/fixed/recovery/force-promotes-empty-spare.md)
 - [FORCE restored a moved row with values that were never committed](bugs/fixed/recovery/force-restores-uncommitted-values.md)
+- [FORCE silently committed a refused write from stale disk images](bugs/fixed/recovery/force-revives-refused-write-after-stale-images.md)
 - [FORCE committed a write that had got error 1213](bugs/fixed/recovery/force-revives-refused-write.md)
+- [FORCE revived rows that were deleted after a change of the primary key](bugs/fixed/recovery/force-revives-rows-deleted-after-key-change.md)
 - [FORCE commits a transaction that got error 1213](bugs/fixed/recovery/force-revives-withdrawn-commit.md)
 - [A forced election made leaves delete the only copies of partitions](bugs/fixed/recovery/forced-master-deletes-moved-copies.md)
 - [A forced master reused table ids](bugs/fixed/recovery/forced-master-reuses-ids.md)
@@ -438,6 +447,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A missing part of a staged commit aborted the leaf](bugs/fixed/transactions/missing-staged-part.md)
 - [Locking clauses of inner queries were dropped](bugs/fixed/transactions/nested-locking-clauses.md)
 - [A locked parent row did not block new children](bugs/fixed/transactions/parent-lock-excludes-children.md)
+- [A partitioned aggregator ignored table locks and account changes](bugs/fixed/transactions/partitioned-aggregator-ignores-locks.md)
 - [A transaction got answers after it had lost a lock](bugs/fixed/transactions/reads-after-lost-locks.md)
 - [An unchanged upsert locked only one copy of a reference row](bugs/fixed/transactions/reference-lock-on-one-copy.md)
 - [Reads of a reference table chose a copy that could not answer](bugs/fixed/transactions/reference-read-without-master.md)
