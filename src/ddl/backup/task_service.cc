@@ -65,11 +65,11 @@ class TaskService::Dispatcher {
     while (fibers_.size() != 0 || (status_.ok() && !waiting_tasks_.empty())) {
       if (status_.ok()) StartAttempts();
       event_.Wait();
-      uint64_t row_count = 0;
-      for (const TaskReport& report : reports_) row_count += report.row_count();
-      if (status_.ok()) status_.Update(on_progress(row_count));
+      if (status_.ok()) status_.Update(on_progress(CountRows()));
     }
     TL_RETURN_IF_ERROR(status_);
+    // The last attempts can have ended while `on_progress` waited.
+    TL_RETURN_IF_ERROR(on_progress(CountRows()));
     return std::move(reports_);
   }
 
@@ -82,6 +82,12 @@ class TaskService::Dispatcher {
     rpc::Endpoint worker;
     NodeId leaf_id = 0;
   };
+
+  uint64_t CountRows() const {
+    uint64_t row_count = 0;
+    for (const TaskReport& report : reports_) row_count += report.row_count();
+    return row_count;
+  }
 
   void StartAttempts() {
     const topology::ClusterMapPointer map = resources_.control_client->GetMap();

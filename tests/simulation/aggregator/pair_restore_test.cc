@@ -60,7 +60,7 @@ class PairRestoreTest : public LogArchiveFixture {
     const auto check = [&](access::DataClient& client) {
       return simulation::CheckStoredEntries(client, *catalog);
     };
-    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), check), OkStatus());
+    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(aggregator_index_), check), OkStatus());
   }
 
   // The repair must not convert the former rows again, of which some have been deleted since.
@@ -75,15 +75,19 @@ class PairRestoreTest : public LogArchiveFixture {
     cluster_->RunFor(2s);
     first_leaf_->Kill();
     // With one witness lost and another restarted, the stale copy needs FORCE.
-    const topology::Partition partition = GetState().partitions(0);
-    SimulatedNode& witness = *cluster_->FindNode(partition.witness_ids(0));
-    SimulatedNode& restarted_witness = *cluster_->FindNode(partition.witness_ids(1));
+    auto witness_ids = GetState().partitions(0).witness_ids();
+    std::stable_partition(witness_ids.begin(), witness_ids.end(), [this](NodeId id) {
+      return FindNode(GetState(), id)->role() == topology::Node::AGGREGATOR;
+    });
+    SimulatedNode& witness = *cluster_->FindNode(witness_ids[0]);
+    SimulatedNode& restarted_witness = *cluster_->FindNode(witness_ids[1]);
     witness.Kill();
     restarted_witness.Kill();
     cluster_->StartNode(restarted_witness);
     cluster_->StartNode(*second_leaf_);
     cluster_->RunFor(15s);
-    client_ = Connect(4);
+    if (&witness == &cluster_->GetAggregator(aggregator_index_)) --aggregator_index_;
+    client_ = Connect(aggregator_index_);
     Execute(fmt::format("REMOVE AGGREGATOR '{}'", witness.name()));
     Execute(fmt::format("REMOVE LEAF '{}' FORCE", first_leaf_->name()));
     EXPECT_NE(GetState().partitions(0).loss_epoch(), 0);
@@ -91,6 +95,7 @@ class PairRestoreTest : public LogArchiveFixture {
     ExpectConsistentIndexes();
   }
 
+  int aggregator_index_ = 4;  // Of one that is running.
   SimulatedNode* first_leaf_ = nullptr;
   SimulatedNode* second_leaf_ = nullptr;
 };
