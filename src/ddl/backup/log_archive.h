@@ -20,6 +20,10 @@ StatusOr<archive::Inventory> WaitForInventory(
     absl::FunctionRef<Status()> check_interrupt,
     absl::FunctionRef<bool(const archive::Inventory&)> is_sufficient);
 
+// Waits until the archive, if there is one, has every partition's log up to the present. Fails
+// after the timeout of WaitForInventory().
+Status WaitUntilArchived(const Resources& resources, absl::FunctionRef<Status()> check_interrupt);
+
 // Returns a commit timestamp as a DATETIME(6) of `time_zone`.
 std::string FormatTimestamp(uint64_t timestamp, const TimeZone& time_zone);
 

@@ -307,7 +307,7 @@ class TransitionPlanner {
   }
 
   Status AddPreparationStep() {
-    TL_ASSIGN_OR_RETURN(const Table merged, MergeNewParts(SchemaState::kDeleteOnly));
+    TL_ASSIGN_OR_RETURN(Table merged, MergeNewParts(SchemaState::kDeleteOnly));
     if (merged.columns.size() == old_.columns.size() &&
         merged.indexes.size() == old_.indexes.size()) {
       return OkStatus();
@@ -318,6 +318,9 @@ class TransitionPlanner {
                                !transition_.computed_columns.empty() ||
                                !HaveSamePrimaryIndex(old_, new_);
     if (rewrites_rows) AddRowSharingEndStep();
+    // The repair after FORCE derives the version of the index build from the one before this step.
+    merged.version += std::ranges::count_if(
+        job_.steps(), [](const Step& earlier) { return !earlier.tables().empty(); });
     Step& step = *job_.add_steps();
     step.set_is_reversible(true);
     AddDefinition(merged, step);

@@ -7,6 +7,7 @@
 
 #include "access/retry_reason.h"
 #include "base/errors.h"
+#include "ddl/backup/log_archive.h"
 #include "ddl/jobs/cutover_completer.h"
 #include "ddl/jobs/leaf_worker.h"
 #include "ddl/jobs/row_task.h"
@@ -186,6 +187,7 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
     }
     // A task's cursors exist only once its step has been fenced.
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(RaiseTableBarriers(job.steps(0)));
+    if (step.ends_under_table_lock()) WaitForArchivedRows(job, *table);
     if (!job.steps(0).tasks().empty()) {
       // Only work on rows can stop a master, so one that stops during the waits above is not
       // counted.
@@ -233,6 +235,16 @@ Status JobRunner::CheckTask(const Job& job) {
   const Job* stored_job = snapshot->FindJob(job.id());
   if (store_.IsMaster() && stored_job != nullptr && IsSameTask(*stored_job, job)) return OkStatus();
   return MakeChangedJobError(job.id());
+}
+
+void JobRunner::WaitForArchivedRows(const Job& job, const catalog::Table& table) {
+  if (table.is_reference || FindNewPrimaryIndex(table) == nullptr) return;
+  const Status status = WaitUntilArchived(resources_, [&] { return CheckTask(job); });
+  // An outage of the archive's storage must not stop schema changes.
+  if (!status.ok()) {
+    spdlog::warn("Schema job {} stops waiting for the log archive: {}", job.id(),
+                 GetMessage(status));
+  }
 }
 
 // New transactions queue behind a request for the lock. So it first waits out the open ones without

@@ -409,7 +409,7 @@ class TableRepair {
   }
 
   // Returns the version of the table under which `change` has built its index. Its definition has
-  // the version from before the job; see transition.cc.
+  // the version from before the step that rewrites the rows; see transition.cc.
   static uint64_t GetBuildVersion(const KeyRewrite& change) {
     return change.definition->version + 2;
   }
@@ -421,9 +421,10 @@ class TableRepair {
       const topology::Partition& partition = state_.partitions(static_cast<int>(id));
       const bool was_stale = GetUnrepairedEpoch(id) < partition.loss_epoch();
       // Records of the witnesses or of the log archive can have given the job to a stale copy.
-      const bool was_extended = partition.loss_point().last_epoch() >= GetUnrepairedEpoch(id) &&
-                                loss_time > change.end_time;
-      if (was_extended || (was_stale && change.has_reached_all_copies) ||
+      const bool was_extended = partition.loss_point().last_epoch() >= GetUnrepairedEpoch(id);
+      const bool may_have_whole_job =
+          loss_time > change.end_time && (was_extended || change.has_reached_all_copies);
+      if (may_have_whole_job || (was_stale && change.has_reached_all_copies) ||
           !MayHaveMissedRewrite(*change.rewrite, state_, id)) {
         RepairTransaction probe(client_, building_table);
         const Status status = probe.Finish(

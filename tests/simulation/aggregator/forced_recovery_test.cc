@@ -995,5 +995,26 @@ TEST_F(ForcedRecoveryTest, TableOfAForcedMasterHasNoRowsOfALostTable) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM refunds"), "0");
 }
 
+TEST_F(ForcedRecoveryTest, ImageFromTheIndexBuildOfAKeyChangeIsReported) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT)");
+  Execute("INSERT INTO t SELECT a.n * 100 + b.n, a.n FROM numbers a, numbers b");
+  // The latency makes the build last for several polls.
+  cluster_->fabric().SetLatency(10ms, 11ms);
+  const auto observer = Connect(0);
+  client_->SendQuery("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (code, id)");
+  while (observer->Query("SHOW SCHEMA JOBS").find("build index") == std::string::npos) {
+    ASSERT_LT(cluster_->now(), 60s);
+  }
+  cluster_->RunFor(150ms);
+  const auto image = stale_leaf_->disk().CaptureImage();
+  cluster_->fabric().SetLatency(50us, 200us);
+  ASSERT_THAT(client_->ReadAnswer(), testing::StartsWith("OK"));
+  StopFirstLeaf();
+  stale_leaf_->disk().RestoreImage(image);
+  ForceStaleLeaf();
+  EXPECT_THAT(ListRepairWarnings(), testing::Contains(testing::HasSubstr("lacks the rows")));
+  EXPECT_EQ(Query("SELECT COUNT(*) < 10000 FROM t"), "1");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

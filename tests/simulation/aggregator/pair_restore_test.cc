@@ -206,5 +206,33 @@ TEST_F(PairRestoreTest, IsRefusedWithoutABaseCopy) {
   EXPECT_THAT(Query(MakeForceStatement()), HasSubstr("no running leaf has a copy of partition"));
 }
 
+TEST_F(PairRestoreTest, KeyChangeInTheLastSecondLosesNoEarlierRow) {
+  StartBank();
+  WaitForBaseCopies();
+  Execute("ALTER TABLE transfers ADD SHARD KEY (amount)");
+  LosePair();
+  Execute(MakeForceStatement());
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "100,-5050");
+  ExpectConsistentIndexes();
+}
+
+TEST_F(PairRestoreTest, ArchivedKeyChangeIsNotReportedAsLost) {
+  StartBank();
+  WaitForBaseCopies();
+  Execute("ALTER TABLE transfers ADD SHARD KEY (amount)");
+  cluster_->RunFor(4s);
+  LosePair();
+  Execute(MakeForceStatement());
+  EXPECT_THAT(Query("SHOW WARNINGS"), testing::Not(HasSubstr("lacks the rows")));
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "100,-5050");
+}
+
+TEST_F(PairRestoreTest, KeyChangeEndsWhileTheBucketIsUnreachable) {
+  StartBank();
+  bucket_->SetReachable(false);
+  Execute("ALTER TABLE transfers ADD SHARD KEY (amount)");
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "100,-5050");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
