@@ -182,6 +182,16 @@ class DataSession {
   // Makes the running statement fail soon with errors::kInterrupted, unless it is committing.
   // Called from another task of the same loop.
   virtual void Interrupt() = 0;
+
+  // The number under which leaves report the locks of the latest transaction that has made a kWrite
+  // call, or zero.
+  uint64_t transaction_number() const { return transaction_number_; }
+
+ protected:
+  void set_transaction_number(uint64_t number) { transaction_number_ = number; }
+
+ private:
+  uint64_t transaction_number_ = 0;
 };
 
 // Records which keys are written. A put or deletion of a key that starts with one of

@@ -2,6 +2,7 @@
 #define TWINLEAF_AGGREGATOR_AGGREGATOR_SERVER_H_
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -14,6 +15,7 @@
 #include "base/status.h"
 #include "io/environment.h"
 #include "io/tls_stream.h"
+#include "mysql/password.h"
 #include "rpc/transport.h"
 #include "topology/control_client.h"
 
@@ -22,11 +24,15 @@ namespace twinleaf::aggregator {
 struct ServerOptions {
   // "HOST:PORT" for MySQL clients.
   std::string listen_address;
-  // The cluster secret, or "" if there is none. It encrypts the stored password verifiers.
-  std::string cluster_secret;
+  // Returns the secrets that encrypt the stored password verifiers. Thread-safe.
+  std::function<mysql::ClusterSecrets()> get_cluster_secrets = [] {
+    return mysql::ClusterSecrets();
+  };
   archive::StorageOptions storage;
   // Offers TLS to clients if it is not null. It must outlive the server.
   io::TlsContext* tls_context = nullptr;
+  // Replaces the credentials of `tls_context`. Blocks; thread-safe.
+  std::function<Status()> reload_certificate;
   // Refuses logins without TLS.
   bool require_tls = false;
   // Of this aggregator.

@@ -41,11 +41,7 @@ PeerService::Replies PeerService::Broadcast(const PeerRequest& request,
       }
     }
   }
-  if (!pending.unanswered.empty()) {
-    io::Timer timer(resources_.environment.loop);
-    timer.Start(kReplyTimeout, [&pending] { pending.event.Notify(); });
-    pending.event.Wait();
-  }
+  WaitForReplies(pending);
   // TCP's backoff would keep a link silent long after a network cut has healed.
   for (const rpc::Endpoint peer : pending.unanswered) {
     if (peer.node_id != local.node_id) resources_.transport->CloseLink(peer);
@@ -56,7 +52,45 @@ PeerService::Replies PeerService::Broadcast(const PeerRequest& request,
   return result;
 }
 
+// A link that stays silent is not closed, because that would abort its transactions.
+PeerService::LockReports PeerService::QueryLeafLocks(topology::LockQuery query) {
+  query.set_request_id(next_request_id_++);
+  PendingRequest& pending = pending_requests_[query.request_id()];
+  pending.map = resources_.control_client->GetMap();
+  for (const topology::Node& node : pending.map->state().nodes()) {
+    if (node.role() != topology::Node::LEAF || node.is_down()) continue;
+    for (uint32_t shard = 0; shard < node.shard_count(); ++shard) {
+      const rpc::Endpoint peer{node.id(), static_cast<ShardIndex>(shard)};
+      pending.unanswered.insert(peer);
+      resources_.transport->SendProtobuf(peer, rpc::Service::kMonitoring, query);
+    }
+  }
+  WaitForReplies(pending);
+  LockReports result{std::move(pending.lock_reports), pending.unanswered.empty()};
+  pending_requests_.erase(query.request_id());
+  return result;
+}
+
+void PeerService::WaitForReplies(PendingRequest& pending) const {
+  if (pending.unanswered.empty()) return;
+  io::Timer timer(resources_.environment.loop);
+  timer.Start(kReplyTimeout, [&pending] { pending.event.Notify(); });
+  pending.event.Wait();
+}
+
+void PeerService::HandleLockReport(const rpc::Message& message) {
+  topology::LockReport report;
+  if (!report.ParseFromArray(message.payload.data(), message.payload.size())) return;
+  const auto found = pending_requests_.find(report.request_id());
+  if (found == pending_requests_.end() || !found->second.unanswered.erase(message.sender)) return;
+  found->second.lock_reports.push_back(std::move(report));
+  if (found->second.unanswered.empty()) found->second.event.Notify();
+}
+
 void PeerService::HandleMessage(const rpc::Message& message) {
+  const topology::Node* sender =
+      resources_.control_client->GetMap()->FindNode(message.sender.node_id);
+  if (sender != nullptr && sender->role() == topology::Node::LEAF) return HandleLockReport(message);
   PeerMessage body;
   if (!body.ParseFromArray(message.payload.data(), message.payload.size())) return;
   if (body.has_request()) {

@@ -12,6 +12,7 @@
 #include "aggregator/aggregator_server.h"
 #include "aggregator/peer_messages.pb.h"
 #include "io/fiber.h"
+#include "topology/lock_report.pb.h"
 
 namespace twinleaf::aggregator {
 
@@ -33,6 +34,14 @@ class PeerService {
   // Must be called on a fiber.
   Replies Broadcast(const PeerRequest& request, std::optional<uint32_t> ordinal = std::nullopt);
 
+  struct LockReports {
+    std::vector<topology::LockReport> reports;
+    bool is_complete = false;
+  };
+
+  // Like Broadcast(), for every shard of the leaves that are up.
+  LockReports QueryLeafLocks(topology::LockQuery query);
+
  private:
   struct PendingRequest {
     std::set<rpc::Endpoint> unanswered;
@@ -40,9 +49,12 @@ class PeerService {
     bool has_unknown_boot = false;
     std::vector<PeerReply> replies;
     io::FiberEvent event;
+    std::vector<topology::LockReport> lock_reports;
   };
 
   void HandleMessage(const rpc::Message& message);
+  void HandleLockReport(const rpc::Message& message);
+  void WaitForReplies(PendingRequest& pending) const;
 
   SqlThreadResources resources_;
   RequestHandler handler_;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "aggregator/accounts/connection_limiter.h"
 #include "aggregator/aggregator_server.h"
 #include "aggregator/metadata.h"
 #include "aggregator/statistics.h"
@@ -31,6 +32,7 @@ struct ServerState {
   ServerOptions options;
   MonotonicTime start_time;
   MetadataCache metadata;
+  ConnectionLimiter connection_limiter;
   execution::SequenceCache sequences;
   std::deque<ThreadState> threads;
 };

@@ -1,6 +1,5 @@
 #include "cli/node.h"
 
-#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -17,8 +16,8 @@
 
 #include "archive/s3_disk.h"
 #include "base/errors.h"
-#include "base/text_file.h"
 #include "catalog/catalog_memory.h"
+#include "cli/credentials.h"
 #include "cli/memory_configuration.h"
 #include "cli/status_service.h"
 #include "io/fiber.h"
@@ -47,7 +46,6 @@ using Priority = io::Runtime::Priority;
 
 // Below this memory limit, the rounding to huge pages wastes too large a share.
 constexpr size_t kMinHugePageMemoryLimit = size_t{1} << 30;
-constexpr size_t kMinSecretSize = 16;
 constexpr size_t kMaxDefaultThreadCount = 8;
 constexpr size_t kMinDescriptorLimit = 256;
 
@@ -66,18 +64,6 @@ size_t ChooseFiberLimit() {
   constexpr size_t kReservedMappingCount = 5530;
   const size_t mapping_count = io::GetMappingLimit();
   return (mapping_count - std::min(kReservedMappingCount, mapping_count / 2)) / 2;
-}
-
-// Returns the file's text without surrounding white space, or "" if `path` is empty.
-StatusOr<std::string> ReadCredentialFile(const std::string& path, size_t min_size) {
-  if (path.empty()) return "";
-  TL_ASSIGN_OR_RETURN(std::string text, ReadTextFile(path));
-  absl::StripAsciiWhitespace(&text);
-  if (text.size() < min_size) {
-    return MakeError(errors::kInvalidArgument, "{} holds {} characters, expected {} or more", path,
-                     text.size(), min_size);
-  }
-  return text;
 }
 
 // Fails if `address` is beyond loopback although `requirement` is not met.
@@ -203,8 +189,7 @@ class Process {
     runtime_.Start();
     spdlog::info("node {:016x} listens on {}", agent_->GetNodeId(),
                  options_.control.listen_address);
-    int signal_number = 0;
-    sigwait(&stop_signals, &signal_number);
+    int signal_number = WaitForStopSignal(stop_signals);
     if (signal_number == SIGTERM && WaitForLoadBalancers(stop_signals)) {
       node_->PrepareToStop([] { ExitProcess(); });
       sigwait(&stop_signals, &signal_number);
@@ -217,6 +202,24 @@ class Process {
     spdlog::info("stopped");
     spdlog::default_logger()->flush();
     std::_Exit(EXIT_SUCCESS);
+  }
+
+  // Reloads the credentials after each SIGHUP.
+  int WaitForStopSignal(sigset_t signals) {
+    sigaddset(&signals, SIGHUP);
+    while (true) {
+      int signal_number = 0;
+      sigwait(&signals, &signal_number);
+      if (signal_number != SIGHUP) return signal_number;
+      Status status = credentials_.LoadSecrets();
+      status.Update(credentials_.LoadCertificate());
+      if (status.ok()) {
+        spdlog::info("reloaded the credentials");
+      } else {
+        spdlog::error("cannot reload a credential, so the previous one stays in use: {}",
+                      GetMessage(status));
+      }
+    }
   }
 
   // Fails the readiness check, and lets load balancers that use it notice. Returns false if a stop
@@ -258,16 +261,15 @@ class Process {
   }
 
   Status LoadSecret() {
-    std::string& secret = options_.server.cluster_secret;
-    TL_ASSIGN_OR_RETURN(secret, ReadCredentialFile(options_.secret_file, kMinSecretSize));
+    TL_RETURN_IF_ERROR(credentials_.LoadSecrets());
+    options_.control.tls_context = credentials_.node_tls();
+    options_.server.get_cluster_secrets = [this] { return credentials_.GetSecrets(); };
     for (const std::string& address :
          {options_.control.listen_address, options_.control.http_address,
           options_.server.listen_address}) {
-      TL_RETURN_IF_ERROR(CheckListenAddress(address, !secret.empty(), "--secret-file"));
+      TL_RETURN_IF_ERROR(
+          CheckListenAddress(address, !options_.secret_file.empty(), "--secret-file"));
     }
-    if (secret.empty()) return OkStatus();
-    TL_ASSIGN_OR_RETURN(node_tls_, io::TlsContext::CreateWithSharedSecret(secret));
-    options_.control.tls_context = node_tls_.get();
     return OkStatus();
   }
 
@@ -304,21 +306,14 @@ class Process {
     return node_->OpenLeaf(std::move(shard_options));
   }
 
-  Status LoadClientCertificate() {
-    if (options_.tls_certificate_file.empty()) return OkStatus();
-    TL_ASSIGN_OR_RETURN(const std::string certificate, ReadTextFile(options_.tls_certificate_file));
-    TL_ASSIGN_OR_RETURN(const std::string key, ReadTextFile(options_.tls_key_file));
-    TL_ASSIGN_OR_RETURN(client_tls_, io::TlsContext::CreateWithCertificate(certificate, key));
-    options_.server.tls_context = client_tls_.get();
-    return OkStatus();
-  }
-
   Status OpenAggregator() {
     TL_RETURN_IF_ERROR(
         CheckListenAddress(options_.server.listen_address,
                            !aggregator::HasRootWithoutPassword(agent_->GetMap()->state().catalog()),
                            "a root password: twinleaf init --root-password-file, or ALTER USER"));
-    TL_RETURN_IF_ERROR(LoadClientCertificate());
+    TL_RETURN_IF_ERROR(credentials_.LoadCertificate());
+    options_.server.tls_context = credentials_.client_tls();
+    options_.server.reload_certificate = [this] { return credentials_.LoadCertificate(); };
     FitConnectionsToDescriptorLimit(options_.server);
     return node_->OpenAggregator(options_.server);
   }
@@ -327,8 +322,8 @@ class Process {
   io::LinuxRuntime runtime_;
   io::FileDescriptor directory_lock_;
   std::optional<io::Timer> memory_timer_;
-  std::unique_ptr<io::TlsContext> node_tls_;
-  std::unique_ptr<io::TlsContext> client_tls_;
+  Credentials credentials_{options_.secret_file, options_.tls_certificate_file,
+                           options_.tls_key_file};
   std::unique_ptr<membership::ControlAgent> agent_;
   std::optional<RocksDbPlatform> platform_;
   std::optional<node::Node> node_;
@@ -360,7 +355,9 @@ Status RunNode(NodeOptions options) {
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
   sigaddset(&stop_signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  sigset_t blocked_signals = stop_signals;
+  sigaddset(&blocked_signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
   monitoring::EnableBackgroundLog();
 
   static Process* const process = new Process(std::move(options));

@@ -15,9 +15,13 @@ bool IsInformationSchema(std::string_view database) {
 
 catalog::TablePointer FindVirtualTable(std::string_view database, std::string_view name) {
   const bool is_performance_schema = database == "performance_schema";
-  if (!is_performance_schema && !IsInformationSchema(database)) return nullptr;
+  if (!is_performance_schema && !IsInformationSchema(database) &&
+      (database != "sys" || name != "innodb_lock_waits")) {
+    return nullptr;
+  }
   const std::string key = absl::AsciiStrToUpper(std::string(name));
-  if (is_performance_schema && !key.starts_with("SESSION_") && !key.starts_with("GLOBAL_")) {
+  if (is_performance_schema && !key.starts_with("SESSION_") && !key.starts_with("GLOBAL_") &&
+      !key.starts_with("DATA_LOCK")) {
     return nullptr;
   }
   const auto& tables = GetInformationSchemaDatabase().tables;

@@ -40,6 +40,11 @@ enum class SessionTable : uint8_t {
   // DB, STATEMENT, EXECUTIONS, ERRORS, TOTAL_ROWS, MEAN_PARTITIONS, TOTAL_MICROSECONDS,
   // MEAN_MICROSECONDS, MAX_MICROSECONDS
   kStatementStatistics,
+  // server_tables.cc lists the columns of these.
+  kTransactions,
+  kDataLocks,
+  kDataLockWaits,
+  kLockWaitDetails,
 };
 
 class SessionSource {

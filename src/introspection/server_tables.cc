@@ -57,6 +57,29 @@ constexpr VirtualTable kTables[] = {
      "DB:name STATEMENT EXECUTIONS:int ERRORS:int TOTAL_ROWS:int MEAN_PARTITIONS:int "
      "TOTAL_MICROSECONDS:int MEAN_MICROSECONDS:int MAX_MICROSECONDS:int TOTAL_ROWS_READ:int",
      GenerateSessionRows<SessionTable::kStatementStatistics>},
+    {"INNODB_TRX",
+     "trx_id:int trx_state trx_started:time trx_requested_lock_id trx_wait_started:time "
+     "trx_weight:int trx_mysql_thread_id:int trx_query trx_rows_locked:int trx_rows_modified:int "
+     "trx_isolation_level trx_is_read_only:int",
+     GenerateSessionRows<SessionTable::kTransactions>},
+    {"DATA_LOCKS",
+     "ENGINE ENGINE_LOCK_ID ENGINE_TRANSACTION_ID:int THREAD_ID:int OBJECT_SCHEMA:name "
+     "OBJECT_NAME:name PARTITION_NAME INDEX_NAME LOCK_TYPE LOCK_MODE LOCK_STATUS LOCK_DATA",
+     GenerateSessionRows<SessionTable::kDataLocks>},
+    {"DATA_LOCK_WAITS",
+     "ENGINE REQUESTING_ENGINE_LOCK_ID REQUESTING_ENGINE_TRANSACTION_ID:int "
+     "REQUESTING_THREAD_ID:int BLOCKING_ENGINE_LOCK_ID BLOCKING_ENGINE_TRANSACTION_ID:int "
+     "BLOCKING_THREAD_ID:int",
+     GenerateSessionRows<SessionTable::kDataLockWaits>},
+    {"INNODB_LOCK_WAITS",
+     "wait_started:time wait_age_secs:int locked_table locked_table_schema:name "
+     "locked_table_name:name locked_table_partition locked_index locked_type waiting_trx_id:int "
+     "waiting_trx_started:time waiting_trx_rows_locked:int waiting_trx_rows_modified:int "
+     "waiting_pid:int waiting_query waiting_lock_id waiting_lock_mode blocking_trx_id:int "
+     "blocking_trx_started:time blocking_trx_rows_locked:int blocking_trx_rows_modified:int "
+     "blocking_pid:int blocking_query blocking_lock_id blocking_lock_mode sql_kill_blocking_query "
+     "sql_kill_blocking_connection",
+     GenerateSessionRows<SessionTable::kLockWaitDetails>},
     {"CHARACTER_SETS", "CHARACTER_SET_NAME DEFAULT_COLLATE_NAME DESCRIPTION MAXLEN:int",
      GenerateCharacterSets},
     {"COLLATIONS",

@@ -5,13 +5,28 @@
 #include <openssl/sha.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <array>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "io/buffered_stream.h"
 
 namespace twinleaf::io {
+
+// Immutable once a stream uses it.
+struct TlsCredentials {
+  struct SharedKey {
+    std::string key;
+    std::string identity;  // A hash of `key`, which the client sends in clear text.
+  };
+
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{SSL_CTX_new(TLS_method()),
+                                                            SSL_CTX_free};
+  std::vector<SharedKey> shared_keys;  // A client offers the first.
+};
+
 namespace {
 
 template <auto Free>
@@ -24,7 +39,22 @@ struct Deleter {
 using BioPointer = std::unique_ptr<BIO, Deleter<BIO_free>>;
 using CertificatePointer = std::unique_ptr<X509, Deleter<X509_free>>;
 
-constexpr std::string_view kSharedKeyIdentity = "twinleaf";
+std::string ComputeSha256(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  return digest;
+}
+
+TlsCredentials::SharedKey DeriveSharedKey(std::string_view secret) {
+  const std::string key = ComputeSha256(secret);
+  return {key, ComputeSha256(key)};
+}
+
+const std::vector<TlsCredentials::SharedKey>& GetSharedKeys(SSL* ssl) {
+  return static_cast<const TlsCredentials*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))
+      ->shared_keys;
+}
 
 Status MakeTlsError(std::string_view operation) {
   const char* reason = ERR_reason_error_string(ERR_get_error());
@@ -40,13 +70,11 @@ CertificatePointer ReadCertificate(BIO* input) {
   return CertificatePointer(PEM_read_bio_X509(input, nullptr, nullptr, nullptr));
 }
 
-// Returns a TLS 1.3 session whose key is the context's shared key.
-SSL_SESSION* CreateSharedKeySession(SSL* ssl) {
+SSL_SESSION* CreateSharedKeySession(SSL* ssl, std::string_view key) {
   static constexpr unsigned char kAes128GcmSha256[] = {0x13, 0x01};
-  const auto* key = static_cast<const std::string*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
   SSL_SESSION* session = SSL_SESSION_new();
-  SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key->data()),
-                              key->size());
+  SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key.data()),
+                              key.size());
   SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256));
   SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION);
   return session;
@@ -54,25 +82,33 @@ SSL_SESSION* CreateSharedKeySession(SSL* ssl) {
 
 int OfferSharedKey(SSL* ssl, const EVP_MD*, const unsigned char** identity, size_t* identity_size,
                    SSL_SESSION** session) {
-  *identity = reinterpret_cast<const unsigned char*>(kSharedKeyIdentity.data());
-  *identity_size = kSharedKeyIdentity.size();
-  *session = CreateSharedKeySession(ssl);
+  const TlsCredentials::SharedKey& shared_key = GetSharedKeys(ssl).front();
+  *identity = reinterpret_cast<const unsigned char*>(shared_key.identity.data());
+  *identity_size = shared_key.identity.size();
+  *session = CreateSharedKeySession(ssl, shared_key.key);
   return 1;
 }
 
-int FindSharedKey(SSL* ssl, const unsigned char*, size_t, SSL_SESSION** session) {
-  *session = CreateSharedKeySession(ssl);
+// For an unknown `identity`, the handshake fails when it verifies the client's proof.
+int FindSharedKey(SSL* ssl, const unsigned char* identity, size_t identity_size,
+                  SSL_SESSION** session) {
+  const auto& keys = GetSharedKeys(ssl);
+  const auto found = std::ranges::find(
+      keys, std::string_view(reinterpret_cast<const char*>(identity), identity_size),
+      &TlsCredentials::SharedKey::identity);
+  *session = CreateSharedKeySession(ssl, found == keys.end() ? keys.front().key : found->key);
   return 1;
 }
 
 class TlsStream final : public BufferedStream, private StreamHandler {
  public:
-  TlsStream(SSL_CTX* context, std::unique_ptr<Stream> stream, TlsContext::Role role,
-            uint64_t key_usage_limit, EventLoop* loop)
+  TlsStream(std::shared_ptr<TlsCredentials> credentials, std::unique_ptr<Stream> stream,
+            TlsContext::Role role, uint64_t key_usage_limit, EventLoop* loop)
       : BufferedStream(loop, {}),
         loop_(loop),
         stream_(std::move(stream)),
-        ssl_(SSL_new(context)),
+        credentials_(std::move(credentials)),
+        ssl_(SSL_new(credentials_->context.get())),
         key_usage_limit_(key_usage_limit) {
     BIO* transport = BIO_new(GetTransportMethod());
     BIO_set_data(transport, this);
@@ -183,6 +219,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   EventLoop* loop_;
   std::unique_ptr<Stream> stream_;
+  std::shared_ptr<TlsCredentials> credentials_;
   std::unique_ptr<SSL, Deleter<SSL_free>> ssl_;
   const uint64_t key_usage_limit_;
   uint64_t key_usage_ = 0;            // The bytes that the current sending key has encrypted.
@@ -193,28 +230,32 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
 }  // namespace
 
-TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method())) {
-  SSL_CTX_set_min_proto_version(context_, TLS1_2_VERSION);
-  SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_read_ahead(context_, 1);
-  SSL_CTX_set_options(context_, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
-  SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context_, 0);
+TlsContext::TlsContext() : credentials_(std::make_shared<TlsCredentials>()) {
+  SSL_CTX* context = credentials_->context.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
 }
 
-TlsContext::~TlsContext() { SSL_CTX_free(context_); }
+void TlsContext::ReplaceCredentials(std::unique_ptr<TlsContext> source) {
+  const std::lock_guard lock(mutex_);
+  credentials_.swap(source->credentials_);
+}
 
 StatusOr<std::unique_ptr<TlsContext>> TlsContext::CreateWithCertificate(
     std::string_view certificate, std::string_view private_key) {
   std::unique_ptr<TlsContext> result(new TlsContext());
+  SSL_CTX* context = result->credentials_->context.get();
   const BioPointer chain = OpenMemory(certificate);
   const CertificatePointer first_certificate = ReadCertificate(chain.get());
-  if (!first_certificate ||
-      SSL_CTX_use_certificate(result->context_, first_certificate.get()) != 1) {
+  if (!first_certificate || SSL_CTX_use_certificate(context, first_certificate.get()) != 1) {
     return MakeTlsError("cannot load the TLS certificate");
   }
   while (const CertificatePointer issuer = ReadCertificate(chain.get())) {
-    if (SSL_CTX_add1_chain_cert(result->context_, issuer.get()) != 1) break;
+    if (SSL_CTX_add1_chain_cert(context, issuer.get()) != 1) break;
   }
   // This error is the regular end of the input.
   if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) {
@@ -225,21 +266,23 @@ StatusOr<std::unique_ptr<TlsContext>> TlsContext::CreateWithCertificate(
   char passphrase[] = "";
   const std::unique_ptr<EVP_PKEY, Deleter<EVP_PKEY_free>> key(
       PEM_read_bio_PrivateKey(OpenMemory(private_key).get(), nullptr, nullptr, passphrase));
-  if (!key || SSL_CTX_use_PrivateKey(result->context_, key.get()) != 1 ||
-      SSL_CTX_check_private_key(result->context_) != 1) {
+  if (!key || SSL_CTX_use_PrivateKey(context, key.get()) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
     return MakeTlsError(
         "cannot load the TLS private key, which must be unencrypted and match the certificate");
   }
   return result;
 }
 
-StatusOr<std::unique_ptr<TlsContext>> TlsContext::CreateWithSharedSecret(std::string_view secret) {
+StatusOr<std::unique_ptr<TlsContext>> TlsContext::CreateWithSharedSecret(
+    std::string_view secret, std::string_view secondary_secret) {
   std::unique_ptr<TlsContext> result(new TlsContext());
-  result->shared_key_.resize(SHA256_DIGEST_LENGTH);
-  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(),
-         reinterpret_cast<unsigned char*>(result->shared_key_.data()));
-  SSL_CTX* context = result->context_;
-  SSL_CTX_set_app_data(context, &result->shared_key_);
+  TlsCredentials& credentials = *result->credentials_;
+  credentials.shared_keys.push_back(DeriveSharedKey(secret));
+  if (!secondary_secret.empty())
+    credentials.shared_keys.push_back(DeriveSharedKey(secondary_secret));
+  SSL_CTX* context = credentials.context.get();
+  SSL_CTX_set_app_data(context, &credentials);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   if (SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
     return MakeTlsError("cannot select the TLS cipher");
@@ -251,7 +294,11 @@ StatusOr<std::unique_ptr<TlsContext>> TlsContext::CreateWithSharedSecret(std::st
 
 std::unique_ptr<Stream> TlsContext::WrapStream(std::unique_ptr<Stream> stream, Role role,
                                                EventLoop* loop) {
-  return std::make_unique<TlsStream>(context_, std::move(stream), role, key_usage_limit_, loop);
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<TlsCredentials> credentials = credentials_;
+  lock.unlock();
+  return std::make_unique<TlsStream>(std::move(credentials), std::move(stream), role,
+                                     key_usage_limit_, loop);
 }
 
 }  // namespace twinleaf::io

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 
@@ -10,9 +11,9 @@
 #include "io/event_loop.h"
 #include "io/network.h"
 
-struct ssl_ctx_st;
-
 namespace twinleaf::io {
+
+struct TlsCredentials;
 
 // The credentials of TLS connections. Thread-safe; it must outlive its streams.
 class TlsContext {
@@ -23,10 +24,13 @@ class TlsContext {
   static StatusOr<std::unique_ptr<TlsContext>> CreateWithCertificate(std::string_view certificate,
                                                                      std::string_view private_key);
 
-  // For both roles. TLS 1.3 with a pre-shared key: each side proves that it knows `secret`.
-  static StatusOr<std::unique_ptr<TlsContext>> CreateWithSharedSecret(std::string_view secret);
+  // For both roles. TLS 1.3 with a pre-shared key: each side proves that it knows the client's
+  // `secret`. A server also accepts clients that have its `secondary_secret`, unless that is empty.
+  static StatusOr<std::unique_ptr<TlsContext>> CreateWithSharedSecret(
+      std::string_view secret, std::string_view secondary_secret = {});
 
-  ~TlsContext();
+  // Later streams use the credentials of `source`. Existing streams are not affected.
+  void ReplaceCredentials(std::unique_ptr<TlsContext> source);
 
   // Later TLS 1.3 streams replace their sending key whenever it has encrypted `byte_count` bytes.
   void set_key_usage_limit(uint64_t byte_count) { key_usage_limit_ = byte_count; }
@@ -38,8 +42,8 @@ class TlsContext {
  private:
   TlsContext();
 
-  ssl_ctx_st* context_;
-  std::string shared_key_;
+  std::mutex mutex_;
+  std::shared_ptr<TlsCredentials> credentials_;
   // RFC 8446, section 5.5, allows about 360 GiB for an AES-GCM key. OpenSSL does not enforce it.
   uint64_t key_usage_limit_ = uint64_t{64} << 30;
 };

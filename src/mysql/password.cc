@@ -80,6 +80,33 @@ std::optional<PasswordRecord> ParseRecord(std::string_view bytes) {
   return record;
 }
 
+std::string EncodeRecord(uint32_t iteration_count, std::string_view salt,
+                         std::string_view slow_hash, std::string_view verifier,
+                         std::string_view cluster_secret) {
+  const std::string key = DeriveKey(cluster_secret, salt);
+  std::string record;
+  ByteWriter writer(&record);
+  writer.WriteFixed(kRecordVersion);
+  writer.WriteFixed(iteration_count);
+  writer.WriteRaw(salt);
+  writer.WriteRaw(slow_hash);
+  writer.WriteRaw(ComputeSha256(key));
+  writer.WriteRaw(ApplyMask(verifier, key));
+  return record;
+}
+
+std::optional<std::string> DecryptVerifier(const PasswordRecord& fields,
+                                           const ClusterSecrets& secrets) {
+  // A record may date from before the cluster had a secret.
+  const std::string_view candidates[] = {secrets.primary, secrets.secondary, ""};
+  for (const std::string_view secret : candidates) {
+    const std::string key = DeriveKey(secret, fields.salt);
+    if (ComputeSha256(key) == fields.key_fingerprint)
+      return ApplyMask(fields.encrypted_verifier, key);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string GenerateNonce() {
@@ -90,21 +117,24 @@ std::string GenerateNonce() {
 }
 
 std::string CreatePasswordRecord(std::string_view password, std::string_view cluster_secret) {
-  std::string record;
-  if (password.empty()) return record;
+  if (password.empty()) return {};
   const std::string salt = GenerateRandomBytes(kSaltSize);
-  const std::string key = DeriveKey(cluster_secret, salt);
-  ByteWriter writer(&record);
-  writer.WriteFixed(kRecordVersion);
-  writer.WriteFixed(kIterationCount);
-  writer.WriteRaw(salt);
-  writer.WriteRaw(ComputeSlowHash(password, salt, kIterationCount));
-  writer.WriteRaw(ComputeSha256(key));
-  writer.WriteRaw(ApplyMask(ComputeSha256(ComputeSha256(password)), key));
-  return record;
+  return EncodeRecord(kIterationCount, salt, ComputeSlowHash(password, salt, kIterationCount),
+                      ComputeSha256(ComputeSha256(password)), cluster_secret);
 }
 
-ScrambleResult VerifyScramble(std::string_view record, std::string_view cluster_secret,
+std::optional<std::string> ReencryptPasswordRecord(std::string_view record,
+                                                   const ClusterSecrets& secrets) {
+  if (record.empty()) return "";
+  const std::optional<PasswordRecord> fields = ParseRecord(record);
+  if (!fields) return std::nullopt;
+  const std::optional<std::string> verifier = DecryptVerifier(*fields, secrets);
+  if (!verifier) return std::nullopt;
+  return EncodeRecord(fields->iteration_count, fields->salt, fields->slow_hash, *verifier,
+                      secrets.primary);
+}
+
+ScrambleResult VerifyScramble(std::string_view record, const ClusterSecrets& secrets,
                               std::string_view nonce, std::string_view scramble) {
   if (record.empty()) {
     // For an empty password, clients send nothing or one zero byte.
@@ -113,17 +143,12 @@ ScrambleResult VerifyScramble(std::string_view record, std::string_view cluster_
   }
   const std::optional<PasswordRecord> fields = ParseRecord(record);
   if (!fields || scramble.size() != kDigestSize) return ScrambleResult::kRejected;
-  // A record may date from before the cluster had a secret.
-  for (const std::string_view secret : {cluster_secret, std::string_view()}) {
-    const std::string key = DeriveKey(secret, fields->salt);
-    if (ComputeSha256(key) != fields->key_fingerprint) continue;
-    const std::string verifier = ApplyMask(fields->encrypted_verifier, key);
-    const std::string password_digest = ApplyMask(scramble, ComputeSha256(verifier, nonce));
-    return AreEqualInConstantTime(ComputeSha256(password_digest), verifier)
-               ? ScrambleResult::kAccepted
-               : ScrambleResult::kRejected;
-  }
-  return ScrambleResult::kPasswordRequired;
+  const std::optional<std::string> verifier = DecryptVerifier(*fields, secrets);
+  if (!verifier) return ScrambleResult::kPasswordRequired;
+  const std::string password_digest = ApplyMask(scramble, ComputeSha256(*verifier, nonce));
+  return AreEqualInConstantTime(ComputeSha256(password_digest), *verifier)
+             ? ScrambleResult::kAccepted
+             : ScrambleResult::kRejected;
 }
 
 bool VerifyPassword(std::string_view record, std::string_view password) {

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_MYSQL_PASSWORD_H_
 #define TWINLEAF_MYSQL_PASSWORD_H_
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -12,12 +13,23 @@
 // after the secret has changed. See journal/design/password-storage.md.
 namespace twinleaf::mysql {
 
+// Either is empty if the node has none.
+struct ClusterSecrets {
+  std::string primary;
+  // The next or the former secret during a rotation. It encrypts no new records.
+  std::string secondary;
+};
+
 // Returns 20 random bytes, none of them zero.
 std::string GenerateNonce();
 
 // Returns the record to store for `password`; it is empty if and only if `password` is. Takes
 // several milliseconds.
 std::string CreatePasswordRecord(std::string_view password, std::string_view cluster_secret);
+
+// Returns `record` encrypted with `secrets.primary`, or nothing if neither secret decrypts it.
+std::optional<std::string> ReencryptPasswordRecord(std::string_view record,
+                                                   const ClusterSecrets& secrets);
 
 enum class ScrambleResult {
   kAccepted,
@@ -27,7 +39,7 @@ enum class ScrambleResult {
 };
 
 // Checks a client's answer to `nonce`.
-ScrambleResult VerifyScramble(std::string_view record, std::string_view cluster_secret,
+ScrambleResult VerifyScramble(std::string_view record, const ClusterSecrets& secrets,
                               std::string_view nonce, std::string_view scramble);
 
 // Takes several milliseconds.

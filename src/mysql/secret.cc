@@ -12,6 +12,9 @@
 namespace twinleaf::mysql {
 namespace {
 
+// Precedes the plain text, and so tells which cluster secret has encrypted it.
+constexpr std::string_view kMagic = "twinleaf";
+
 // Each salt gives a new key, so the counter can start at zero.
 std::string ApplyAesCounterMode(std::string_view input, std::string_view cluster_secret,
                                 std::string_view salt) {
@@ -36,13 +39,20 @@ std::string EncryptSecret(std::string_view secret, std::string_view cluster_secr
   const std::string salt = GenerateNonce();
   std::string encrypted;
   ByteWriter(&encrypted).WriteString(salt);
-  return encrypted + ApplyAesCounterMode(secret, cluster_secret, salt);
+  return encrypted + ApplyAesCounterMode(std::string(kMagic).append(secret), cluster_secret, salt);
 }
 
-std::string DecryptSecret(std::string_view encrypted, std::string_view cluster_secret) {
+std::optional<std::string> DecryptSecret(std::string_view encrypted,
+                                         const ClusterSecrets& secrets) {
+  if (encrypted.empty()) return "";
   ByteReader reader(encrypted);
   const std::string_view salt = reader.ReadString();
-  return salt.empty() ? "" : ApplyAesCounterMode(reader.remaining(), cluster_secret, salt);
+  const std::string_view candidates[] = {secrets.primary, secrets.secondary, ""};
+  for (const std::string_view cluster_secret : candidates) {
+    const std::string text = ApplyAesCounterMode(reader.remaining(), cluster_secret, salt);
+    if (text.starts_with(kMagic)) return text.substr(kMagic.size());
+  }
+  return std::nullopt;
 }
 
 }  // namespace twinleaf::mysql

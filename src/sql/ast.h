@@ -188,6 +188,9 @@ struct ShowStatement {
   Limit limit;
 };
 
+// RETAIN CURRENT PASSWORD and DISCARD OLD PASSWORD.
+enum class SecondaryPassword : uint8_t { kUnchanged, kRetainCurrent, kDiscard };
+
 struct AccountStatement {
   enum class Kind : uint8_t {
     kCreateUser,
@@ -200,12 +203,15 @@ struct AccountStatement {
     UserName user;
     std::optional<std::string> password;
     std::string plugin;  // IDENTIFIED WITH, in lower case.
+    SecondaryPassword secondary_password = SecondaryPassword::kUnchanged;
   };
 
   Kind kind = Kind::kCreateUser;
   bool has_existence_condition = false;  // IF EXISTS or IF NOT EXISTS.
   std::vector<Account> accounts;
-  std::optional<bool> requires_tls;  // REQUIRE SSL or REQUIRE NONE
+  std::optional<bool> requires_tls;              // REQUIRE SSL or REQUIRE NONE
+  std::optional<bool> is_locked;                 // ACCOUNT LOCK or ACCOUNT UNLOCK
+  std::optional<uint32_t> max_connection_count;  // WITH MAX_USER_CONNECTIONS
   // In upper case with single spaces, such as "SELECT", "CREATE USER", "GRANT OPTION" or "ALL".
   std::vector<std::string> privileges;
   TableName object;  // Either part can be "*". An empty database is the current one.
@@ -225,6 +231,8 @@ struct ClusterStatement {
     kSetAsMaster,    // AGGREGATOR SET AS MASTER
     kCheckReplicas,  // CHECK REPLICAS
     kFinalizeUpgrade,
+    kReloadTls,          // ALTER INSTANCE RELOAD TLS
+    kRotatePasswordKey,  // ALTER INSTANCE ROTATE PASSWORD KEY
     kShowLogArchive,
   };
 

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/errors.h"
+#include "base/errors_adoption.h"
 #include "mysql/password.h"
 
 namespace twinleaf::aggregator {
@@ -15,7 +16,14 @@ mysql::ScrambleResult VerifyAccount(const Account* account, std::string_view non
       (account->password_record().empty() && !IsLoopbackHost(identity.client_host))) {
     return mysql::ScrambleResult::kRejected;
   }
-  return mysql::VerifyScramble(account->password_record(), options.cluster_secret, nonce, scramble);
+  const mysql::ClusterSecrets secrets = options.get_cluster_secrets();
+  const mysql::ScrambleResult primary =
+      mysql::VerifyScramble(account->password_record(), secrets, nonce, scramble);
+  if (primary == mysql::ScrambleResult::kAccepted || account->secondary_password_record().empty())
+    return primary;
+  const mysql::ScrambleResult secondary =
+      mysql::VerifyScramble(account->secondary_password_record(), secrets, nonce, scramble);
+  return secondary == mysql::ScrambleResult::kRejected ? primary : secondary;
 }
 
 // The full exchange of caching_sha2_password, in which the client sends the password itself.
@@ -26,8 +34,10 @@ StatusOr<bool> RequestPassword(const Account& account, SqlThread& thread, Client
   TL_RETURN_IF_ERROR(channel.ReadMessage(&message));
   const std::string_view password = mysql::MessageReader(message).ReadNullTerminatedString();
   bool is_correct = false;
-  io::RunOnWorker(*thread.environment().workers,
-                  [&] { is_correct = mysql::VerifyPassword(account.password_record(), password); });
+  io::RunOnWorker(*thread.environment().workers, [&] {
+    is_correct = mysql::VerifyPassword(account.password_record(), password) ||
+                 mysql::VerifyPassword(account.secondary_password_record(), password);
+  });
   return is_correct;
 }
 
@@ -79,6 +89,12 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
   if (account->requires_tls() && !identity->uses_tls) {
     return MakeError(errors::kTlsRequired, "The account has REQUIRE SSL; connect with TLS");
   }
+  if (account->is_locked()) {
+    return MakeError(errors::kAccountLocked, "Access denied for user '{}'@'{}'. Account is locked.",
+                     request.user, identity->client_host);
+  }
+  TL_RETURN_IF_ERROR(
+      thread.server().connection_limiter.RegisterConnection(*account, identity->connection_id));
   identity->user = account->name();
   identity->account_id = account->id();
   identity->account_host = account->host();

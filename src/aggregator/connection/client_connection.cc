@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "aggregator/accounts/login.h"
+#include "aggregator/diagnostics/lock_tables.h"
 #include "aggregator/replication/binary_log.h"
 #include "aggregator/statements/dispatch.h"
 #include "aggregator/statements/generated_tables.h"
@@ -172,6 +173,7 @@ void ClientConnection::Describe(Process* process) const {
       observed_progress_count_ == channel_.progress_count() ? seconds_without_progress_ : 0);
   if (!session_) return;
   process->set_waits_for_table_lock(session_->table_locks().is_waiting());
+  DescribeTransaction(*session_, process);
   process->set_database(std::string(session_->GetDatabase()));
   process->set_statement(
       std::string(session_->statement_text().substr(0, kMaxListedStatementSize)));
@@ -431,6 +433,7 @@ Status ClientConnection::RunStatement(ResultWriter& result, const std::string_vi
                                       Execute execute) {
   Session& session = *session_;
   session.BeginStatement();
+  session.transaction().set_statement_start_time(session.start_time());
   Status status = session.table_locks().CheckValidity();
   if (status.ok()) status = execute();
   // A write that has succeeded was made under the locks, but no leaf checks that for a read.

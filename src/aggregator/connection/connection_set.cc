@@ -92,6 +92,7 @@ uint32_t ConnectionSet::AllocateId(uint32_t ordinal) {
 }
 
 void ConnectionSet::Remove(uint32_t id) {
+  thread_.server().connection_limiter.UnregisterConnection(id);
   connections_.erase(id);
   thread_.statistics().open_connection_count.Add(-1);
   --thread_.server().threads[index_].assigned_connection_count;
@@ -128,6 +129,13 @@ PeerReply ConnectionSet::HandlePeerRequest(const PeerRequest& request) {
       reply.mutable_lock_claim()->set_is_granted(true);
     } else if (const UserLockClaim* claim = table.FindClaim(request.lock_name())) {
       *reply.mutable_lock_claim() = *claim;
+    }
+  } else if (request.kind() == PeerRequest::LIST_TRANSACTIONS) {
+    for (const auto& [id, connection] : connections_) {
+      Process process;
+      connection->Describe(&process);
+      if (process.is_running() || process.is_in_transaction())
+        *reply.add_processes() = std::move(process);
     }
   } else if (request.kind() == PeerRequest::LIST_PROCESSES) {
     for (const auto& [id, connection] : connections_) {

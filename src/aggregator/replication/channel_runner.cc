@@ -75,7 +75,9 @@ class ChannelApplier {
                                   std::hash<std::string>()(channel_.name());
     binlog::SourceConnection connection(
         {channel_.host(), channel_.port(), channel_.user(),
-         mysql::DecryptSecret(channel_.encrypted_password(), thread_.options().cluster_secret),
+         mysql::DecryptSecret(channel_.encrypted_password(),
+                              thread_.options().get_cluster_secrets())
+             .value_or(""),
          channel_.requires_tls(), channel_.certificate_authority(),
          static_cast<uint32_t>(channel_hash) | 1U << 31},
         known_gtids);

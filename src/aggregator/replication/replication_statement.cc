@@ -88,8 +88,8 @@ Status ChangeSource(const ReplicationStatement& statement, Session& session) {
     channel.set_name(name);
     if (channel.port() == 0) channel.set_port(kDefaultPort);
     for (const auto& [option, value] : statement.options) {
-      TL_RETURN_IF_ERROR(
-          SetOption(option, value, session.thread().options().cluster_secret, channel));
+      TL_RETURN_IF_ERROR(SetOption(
+          option, value, session.thread().options().get_cluster_secrets().primary, channel));
     }
     if (channel.host().empty())
       return MakeError(errors::kInvalidArgument, "The channel needs a SOURCE_HOST");

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "access/retry_reason.h"
+#include "aggregator/diagnostics/slow_query_log.h"
 #include "aggregator/replication/binary_log.h"
 #include "archive/settings.h"
 #include "base/errors.h"
@@ -86,6 +87,9 @@ void Session::BeginStatement() {
 void Session::EndStatement(const Status& status, const ResultWriter& result) {
   const Duration duration = thread_->GetTime() - start_time_;
   thread_->statistics().RecordStatement(statement_class_, duration, status);
+  if (duration > settings().long_query_time) [[unlikely]] {
+    LogSlowStatement(*this, shape_, duration, status, result);
+  }
   if (shape_ != nullptr) {
     const uint64_t nanoseconds = duration.count();
     shape_->set_execution_count(shape_->execution_count() + 1);

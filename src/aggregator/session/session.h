@@ -71,6 +71,7 @@ class Session final : public expression::SessionAccess,
   const SessionSettings& settings() const { return variables_.settings(); }
   NamedStatements& named_statements() { return named_statements_; }
   TransactionControl& transaction() { return transaction_; }
+  const TransactionControl& transaction() const { return transaction_; }
   // Returns zero unless the open transaction has a snapshot.
   uint64_t GetSnapshotTimestamp() const { return transaction_.data().GetSnapshotTimestamp(); }
   const UserLocks& user_locks() const { return user_locks_; }

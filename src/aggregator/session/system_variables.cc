@@ -91,6 +91,12 @@ Status SetTimestamp(Value* value, SessionSettings* settings) {
   return OkStatus();
 }
 
+Status SetLongQueryTime(Value* value, SessionSettings* settings) {
+  value->SetDouble(std::clamp<double>(value->GetDouble(), 0, kMaxTimeoutSeconds));
+  settings->long_query_time = std::chrono::microseconds(std::llround(value->GetDouble() * 1e6));
+  return OkStatus();
+}
+
 StatusOr<Collation> ResolveCharacterSet(Value* value) {
   TL_ASSIGN_OR_RETURN(const Collation collation, FindDefaultCollation(value->GetString()));
   value->SetString(GetCollationInfo(collation).character_set_name);
@@ -207,6 +213,7 @@ constexpr VariableDefinition kVariables[] = {
     {"default_week_format", kInteger, "0", AcceptValue, kOnlyDefault},
     {"div_precision_increment", kInteger, "4", AcceptValue, kOnlyDefault},
     {"enforce_gtid_consistency", kString, "ON"},
+    {"eq_range_index_dive_limit", kInteger, "200", AcceptValue},
     {"error_count", kInteger, "0"},
     {"explicit_defaults_for_timestamp", kBoolean, "1", AcceptValue, kOnlyDefault},
     {"foreign_key_checks", kBoolean, "1", SetNumber<&SessionSettings::checks_foreign_keys>},
@@ -241,7 +248,7 @@ constexpr VariableDefinition kVariables[] = {
     {"log_bin", kBoolean, "0"},
     {"log_replica_updates", kBoolean, "1"},
     {"log_slave_updates", kBoolean, "1"},
-    {"long_query_time", kDouble, "10", AcceptValue},
+    {"long_query_time", kDouble, "10", SetLongQueryTime},
     {"lower_case_file_system", kBoolean, "0"},
     {"lower_case_table_names", kInteger, "0"},
     {"max_allowed_packet", kInteger, "0"},
@@ -273,6 +280,7 @@ constexpr VariableDefinition kVariables[] = {
     {"session_track_system_variables", kString,
      "time_zone,autocommit,character_set_client,character_set_results,character_set_connection",
      SetTrackedVariables},
+    {"slow_query_log", kBoolean, "0", SetNumber<&SessionSettings::logs_slow_queries>},
     {"socket", kString, ""},
     {"sort_buffer_size", kInteger, "262144", AcceptValue},
     {"spare_delay_seconds", kInteger, "0"},
@@ -289,7 +297,7 @@ constexpr VariableDefinition kVariables[] = {
     {"sql_notes", kBoolean, "1", SetNumber<&SessionSettings::records_notes>},
     {"sql_quote_show_create", kBoolean, "1", AcceptValue, kOnlyDefault},
     {"sql_require_primary_key", kBoolean, "0", AcceptValue, kOnlyDefault},
-    {"sql_safe_updates", kBoolean, "0", AcceptValue, kOnlyDefault},
+    {"sql_safe_updates", kBoolean, "0", SetNumber<&SessionSettings::refuses_unrestricted_writes>},
     {"sql_select_limit", kInteger, "18446744073709551615",
      SetNumber<&SessionSettings::select_limit>},
     {"sql_warnings", kBoolean, "0", AcceptValue},

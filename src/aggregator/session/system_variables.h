@@ -48,6 +48,8 @@ struct SessionSettings {
   bool checks_foreign_keys = true;
   bool refuses_unrestricted_writes = false;
   bool records_notes = true;
+  bool logs_slow_queries = false;  // Only the global value counts.
+  Duration long_query_time = std::chrono::seconds(10);
   WallTime timestamp;  // Replaces the time of each statement unless it is zero.
   uint64_t select_limit = UINT64_MAX;
   uint64_t group_concat_max_length = 1024;
@@ -93,7 +95,7 @@ inline bool IsSessionOnly(std::string_view name) {
 inline bool IsGlobalOnly(std::string_view name) {
   return name == "binlog_expire_logs_seconds" || name == "binlog_parallel_streams" ||
          name == "gtid_purged" || name == "log_bin" || name == "read_only" ||
-         name == "super_read_only";
+         name == "slow_query_log" || name == "super_read_only";
 }
 
 // Converts `*value` to the type of `variable`, as SET does.
@@ -118,7 +120,6 @@ class SystemVariables {
   // Adds the flag `mode` to sql_mode.
   Status AddSqlMode(std::string_view mode);
   void set_dialect(sql::Dialect dialect) { settings_.dialect = dialect; }
-  void RefuseUnrestrictedWrites() { settings_.refuses_unrestricted_writes = true; }
   // Makes character_set_database follow the current database again.
   void ClearDatabaseCharacterSet() { settings_.database_collation.reset(); }
 

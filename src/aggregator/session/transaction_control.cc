@@ -152,6 +152,7 @@ void TransactionControl::ClearSavepoints() {
 }
 
 void TransactionControl::Begin() {
+  start_time_ = statement_start_time_;
   has_assigned_isolation_ = next_isolation_ || settings_->has_assigned_isolation;
   isolation_ = std::exchange(next_isolation_, std::nullopt).value_or(settings_->isolation);
   is_read_only_ = std::exchange(next_is_read_only_, std::nullopt).value_or(settings_->is_read_only);

@@ -28,6 +28,10 @@ class TransactionControl {
 
   access::DataSession& data() const { return *data_; }
   bool IsOpen() const { return data_->IsInTransaction(); }
+  void set_statement_start_time(MonotonicTime time) { statement_start_time_ = time; }
+  // These two describe the open transaction.
+  MonotonicTime start_time() const { return start_time_; }
+  access::Isolation isolation() const { return isolation_; }
   bool MayHoldLocks() const { return IsOpen() && has_accessed_data_; }
   bool IsReadOnly() const {
     return IsOpen() ? is_read_only_ : next_is_read_only_.value_or(settings_->is_read_only);
@@ -105,6 +109,8 @@ class TransactionControl {
 
   std::unique_ptr<access::DataSession> data_;
   const SessionSettings* settings_;
+  MonotonicTime statement_start_time_;
+  MonotonicTime start_time_;
   std::vector<Savepoint> savepoints_;  // Oldest first.
   MessageMemory savepoint_memory_{/*uncounted_size=*/size_t{16} << 10, MemoryPriority::kShort};
   TransactionTables tables_;

@@ -6,6 +6,7 @@
 
 #include "aggregator/statements/handlers.h"
 #include "base/errors.h"
+#include "base/errors_adoption.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 #include "sql/parser.h"
@@ -29,6 +30,7 @@ struct Target {
   std::string host;
   std::optional<std::string> password_record;
   uint64_t new_account_id = 0;
+  sql::SecondaryPassword secondary_password = sql::SecondaryPassword::kUnchanged;
 };
 
 Status MakeOperationError(Kind kind, const Target& target, std::string_view cause) {
@@ -69,6 +71,7 @@ StatusOr<std::vector<Target>> ResolveTargets(const sql::AccountStatement& statem
     targets.push_back(account.user.is_current_user ? Target{identity.user, identity.account_host}
                                                    : Target{account.user.name, account.user.host});
     TL_RETURN_IF_ERROR(ValidateAccount(account, targets.back()));
+    targets.back().secondary_password = account.secondary_password;
     targets.back().new_account_id = (*session.thread().environment().random)();
   }
   return targets;
@@ -111,9 +114,11 @@ Status Authorize(const sql::AccountStatement& statement, const std::vector<Targe
       return OkStatus();
     }
   }
-  const bool is_own_password = statement.kind == Kind::kAlterUser && !statement.requires_tls &&
-                               targets.size() == 1 && targets[0].name == actor.name() &&
-                               targets[0].host == actor.host();
+  const bool is_own_password =
+      statement.kind == Kind::kAlterUser && !statement.requires_tls && !statement.is_locked &&
+      !statement.max_connection_count &&
+      targets[0].secondary_password == sql::SecondaryPassword::kUnchanged && targets.size() == 1 &&
+      targets[0].name == actor.name() && targets[0].host == actor.host();
   return is_own_password ? OkStatus() : CheckPrivileges(actor, privilege::kCreateUser);
 }
 
@@ -140,6 +145,29 @@ Status ApplyGrant(Kind kind, const Account::Grant& grant, Account& account) {
   return OkStatus();
 }
 
+Status ApplyPasswords(const Target& target, Account& account) {
+  if (target.secondary_password == sql::SecondaryPassword::kDiscard)
+    account.clear_secondary_password_record();
+  if (!target.password_record) return OkStatus();
+  if (target.secondary_password == sql::SecondaryPassword::kRetainCurrent) {
+    if (account.password_record().empty()) {
+      return MakeError(errors::kEmptySecondaryPassword,
+                       "Empty password can not be retained as second password for user '{}'@'{}'.",
+                       target.name, target.host);
+    }
+    if (target.password_record->empty()) {
+      return MakeError(
+          errors::kEmptyPrimaryPassword,
+          "Current password can not be retained for user '{}'@'{}' because new password is empty.",
+          target.name, target.host);
+    }
+    account.set_secondary_password_record(account.password_record());
+  }
+  if (target.password_record->empty()) account.clear_secondary_password_record();
+  account.set_password_record(*target.password_record);
+  return OkStatus();
+}
+
 Status ApplyToAccount(const sql::AccountStatement& statement, const Target& target,
                       const Account::Grant& grant, AccountMap& accounts) {
   const std::string key = MakeAccountKey(target.name, target.host);
@@ -156,7 +184,10 @@ Status ApplyToAccount(const sql::AccountStatement& statement, const Target& targ
   Account& account = accounts[key];
   account.set_name(target.name);
   account.set_host(target.host);
-  if (target.password_record) account.set_password_record(*target.password_record);
+  TL_RETURN_IF_ERROR(ApplyPasswords(target, account));
+  if (statement.is_locked) account.set_is_locked(*statement.is_locked);
+  if (statement.max_connection_count)
+    account.set_max_connection_count(*statement.max_connection_count);
   if (statement.kind == Kind::kCreateUser) account.set_id(target.new_account_id);
   if (statement.requires_tls) account.set_requires_tls(*statement.requires_tls);
   if (statement.revokes_all_objects) account.clear_grants();
@@ -166,7 +197,8 @@ Status ApplyToAccount(const sql::AccountStatement& statement, const Target& targ
 
 bool HasAdministrator(const AccountMap& accounts, bool allows_tls) {
   return std::ranges::any_of(accounts, [allows_tls](const auto& entry) {
-    return IsAdministrator(entry.second) && (allows_tls || !entry.second.requires_tls());
+    return IsAdministrator(entry.second) && !entry.second.is_locked() &&
+           (allows_tls || !entry.second.requires_tls());
   });
 }
 
@@ -190,7 +222,7 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
     for (size_t i = 0; i < targets.size(); ++i) {
       if (const std::optional<std::string>& password = statement.accounts[i].password) {
         targets[i].password_record =
-            mysql::CreatePasswordRecord(*password, thread.options().cluster_secret);
+            mysql::CreatePasswordRecord(*password, thread.options().get_cluster_secrets().primary);
       }
     }
   });

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "aggregator/accounts/credential_rotation.h"
 #include "aggregator/connection/connection_id.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/log_archive_statement.h"
@@ -241,6 +242,9 @@ Status SubmitCommand(const sql::ClusterStatement& statement, SqlThread& thread) 
       return statement.is_forced ? ForceElection(thread)
                                  : BecomeMaster(thread, /*is_forced=*/false);
     case Kind::kCheckReplicas:
+    case Kind::kReloadTls:
+    case Kind::kShowLogArchive:
+    case Kind::kRotatePasswordKey:
       break;
   }
   return OkStatus();
@@ -295,6 +299,8 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   if (statement.kind == Kind::kShowLogArchive) return ShowLogArchive(request);
   TL_RETURN_IF_ERROR(session.transaction().Commit());
   if (statement.kind == Kind::kCheckReplicas) return CheckReplicas(request);
+  if (statement.kind == Kind::kReloadTls) return ReloadCertificate(session);
+  if (statement.kind == Kind::kRotatePasswordKey) return ReencryptPasswords(session);
   const topology::ClusterMapPointer before = session.thread().control().GetMap();
   TL_RETURN_IF_ERROR(RunCommand(statement, session));
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),

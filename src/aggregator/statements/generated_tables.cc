@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "aggregator/diagnostics/lock_tables.h"
 #include "base/errors.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/maintenance/schema_version_check.h"
@@ -188,6 +189,14 @@ StatusOr<std::vector<Row>> GeneratedTableReader::ListRows(SessionTable table) {
       return ListStatus(*session_);
     case SessionTable::kStatementStatistics:
       return ListStatementStatistics(*session_);
+    case SessionTable::kTransactions:
+      return ListTransactions(*session_);
+    case SessionTable::kDataLocks:
+      return ListDataLocks(*session_);
+    case SessionTable::kDataLockWaits:
+      return ListDataLockWaits(*session_);
+    case SessionTable::kLockWaitDetails:
+      return ListLockWaitDetails(*session_);
     case SessionTable::kProcessList:
       break;
   }

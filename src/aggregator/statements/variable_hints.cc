@@ -86,12 +86,8 @@ Status ApplyHints(re2::StringPiece comment, Session& session) {
     absl::AsciiStrToLower(&name);
     if (unassigned_names.erase(name) == 0) continue;
     const Status status = session.variables().Set(name, ParseHintValue(value));
-    if (HasErrorCode(status, errors::kUnsupported)) {
-      if (name != "sql_safe_updates") return status;
-      session.variables().RefuseUnrestrictedWrites();
-    } else if (!status.ok()) {
-      session.evaluation().warnings.Add(status);
-    }
+    if (HasErrorCode(status, errors::kUnsupported)) return status;
+    if (!status.ok()) session.evaluation().warnings.Add(status);
   }
   return OkStatus();
 }

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <cstdint>
 #include <utility>
 
 #include "sql/grammar/rules.h"
@@ -21,6 +23,40 @@ AccountStatement::Account ReadAccount(TokenStream& tokens) {
     }
   }
   return account;
+}
+
+void ReadRetainClause(TokenStream& tokens, AccountStatement::Account& account) {
+  if (tokens.Accept("RETAIN CURRENT PASSWORD"))
+    account.secondary_password = SecondaryPassword::kRetainCurrent;
+}
+
+AccountStatement::Account ReadAlteredAccount(TokenStream& tokens) {
+  AccountStatement::Account account = ReadAccount(tokens);
+  if (account.password) {
+    ReadRetainClause(tokens, account);
+  } else if (tokens.Accept("DISCARD OLD PASSWORD")) {
+    account.secondary_password = SecondaryPassword::kDiscard;
+  }
+  return account;
+}
+
+void ReadAccountOptions(TokenStream& tokens, AccountStatement& statement) {
+  if (tokens.Accept("REQUIRE SSL")) {
+    statement.requires_tls = true;
+  } else if (tokens.Accept("REQUIRE NONE")) {
+    statement.requires_tls = false;
+  }
+  if (tokens.Accept("WITH MAX_USER_CONNECTIONS")) {
+    statement.max_connection_count = std::min<uint64_t>(tokens.ReadInteger(), UINT32_MAX);
+  }
+  if (tokens.Accept("ACCOUNT LOCK")) {
+    statement.is_locked = true;
+  } else if (tokens.Accept("ACCOUNT UNLOCK")) {
+    statement.is_locked = false;
+  }
+  tokens.RefuseAny({"REQUIRE", "WITH", "MAX_QUERIES_PER_HOUR", "MAX_UPDATES_PER_HOUR",
+                    "MAX_CONNECTIONS_PER_HOUR", "PASSWORD", "DEFAULT ROLE", "COMMENT"},
+                   "the account option ");
 }
 
 std::string ReadPrivilege(TokenStream& tokens) {
@@ -94,6 +130,8 @@ constexpr ClusterCommand kClusterCommands[] = {
     {"AGGREGATOR SET AS MASTER", ClusterStatement::Kind::kSetAsMaster},
     {"CHECK REPLICAS", ClusterStatement::Kind::kCheckReplicas},
     {"FINALIZE UPGRADE", ClusterStatement::Kind::kFinalizeUpgrade},
+    {"ALTER INSTANCE RELOAD TLS", ClusterStatement::Kind::kReloadTls},
+    {"ALTER INSTANCE ROTATE PASSWORD KEY", ClusterStatement::Kind::kRotatePasswordKey},
     {"SHOW LOG ARCHIVE", ClusterStatement::Kind::kShowLogArchive},
 };
 
@@ -121,6 +159,7 @@ std::optional<AccountStatement> AcceptAccountStatement(TokenStream& tokens) {
     UserName user = tokens.Accept("FOR") ? ReadUserName(tokens) : UserName{.is_current_user = true};
     tokens.Expect("=");
     statement.accounts.push_back({std::move(user), tokens.ReadString()});
+    ReadRetainClause(tokens, statement.accounts.back());
   } else if (tokens.IsAny({"CREATE USER", "ALTER USER", "DROP USER"})) {
     if (tokens.Is("ALTER")) statement.kind = Kind::kAlterUser;
     if (tokens.Is("DROP")) statement.kind = Kind::kDropUser;
@@ -128,14 +167,9 @@ std::optional<AccountStatement> AcceptAccountStatement(TokenStream& tokens) {
     tokens.Advance();
     statement.has_existence_condition =
         tokens.Accept(statement.kind == Kind::kCreateUser ? "IF NOT EXISTS" : "IF EXISTS");
-    statement.accounts = ReadList(tokens, ReadAccount);
-    if (tokens.Accept("REQUIRE SSL")) {
-      statement.requires_tls = true;
-    } else if (tokens.Accept("REQUIRE NONE")) {
-      statement.requires_tls = false;
-    }
-    tokens.RefuseAny({"REQUIRE", "WITH", "PASSWORD", "ACCOUNT", "DEFAULT ROLE", "COMMENT"},
-                     "the account option ");
+    statement.accounts =
+        ReadList(tokens, statement.kind == Kind::kAlterUser ? ReadAlteredAccount : ReadAccount);
+    if (statement.kind != Kind::kDropUser) ReadAccountOptions(tokens, statement);
   } else {
     return std::nullopt;
   }

@@ -8,6 +8,7 @@
 #include "transaction/coordinator/session.h"
 #include "transaction/coordinator/write_result.h"
 #include "transaction/protocol/deadlock_error.h"
+#include "transaction/protocol/transaction_number.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -183,6 +184,7 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
     const bool may_hold_locks = state_.transaction->has_branches() || invocation.targets.size() > 1;
     Write message;
     FillWriteCall(state_.transaction->start_timestamp(), may_hold_locks, message);
+    set_transaction_number(MakeTransactionNumber({router_->coordinator_id(), message.transaction}));
     message.call_number = last_call_number_;
     message.row_sharing = ChooseRowSharing(invocation);
     // Transactions that share a row must not miss each other's later updates.
@@ -233,6 +235,7 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
   }
   WriteAndPrepare message;
   FillWriteCall(transaction.start_timestamp(), /*may_hold_locks=*/false, message);
+  set_transaction_number(MakeTransactionNumber({router_->coordinator_id(), message.transaction}));
   message.lock_options.may_wait = false;
   for (Request& request : round.requests()) {
     transaction.AddCall(request.link, 0);
@@ -271,6 +274,8 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
       request.min_commit_timestamp = transaction;
       WriteAndCommit message;
       FillWriteCall(transaction, /*may_hold_locks=*/false, message);
+      set_transaction_number(
+          MakeTransactionNumber({router_->coordinator_id(), message.transaction}));
       state_.SendCall(invocation, message, request);
       if (!needs_outcome_) {
         batch.Wait(true, std::mem_fn(&Request::is_in_flight), NeedsRerouting);

@@ -194,6 +194,7 @@ class BranchTable {
   BranchList ListTransaction(TransactionId id) const { return ListRange(id, id); }
   BranchList ListCoordinator(uint64_t coordinator_id) const;
   BranchList ListPartition(const Partition& partition) const;
+  BranchList ListAll() const { return ListRange({}, {UINT64_MAX, UINT64_MAX}); }
   BranchList ListPrepared() const;
   bool HasCoordinator(uint64_t coordinator_id) const;
 

@@ -14,6 +14,7 @@
 #include "transaction/participant/commit/outcome_responder.h"
 #include "transaction/participant/commit/outcome_sweeper.h"
 #include "transaction/participant/fencing_barrier.h"
+#include "transaction/participant/lock_reporter.h"
 #include "transaction/participant/options.h"
 #include "transaction/participant/program_cache.h"
 #include "transaction/participant/read_executor.h"
@@ -122,6 +123,7 @@ class Engine final : public replication::PrimaryObserver {
   InDoubtMonitor in_doubt_monitor_{&shard_, &resolver_, &finalizer_};
   OutcomeSweeper sweeper_{&shard_, &resolver_};
   LogCloser log_closer_{&shard_};
+  LockReporter lock_reporter_{&shard_};
   ChangeLogService change_log_service_{&shard_, &log_closer_};
   ReadExecutor reads_{&shard_};
   WriteExecutor writes_{&shard_, &commits_, &finalizer_, &outcomes_};

@@ -40,7 +40,9 @@ SimulatedNode::SimulatedNode(simulated_io::Host* host, NodeOptions options, Task
   options_.agent.listen_address = GetAddress();
   options_.agent.mysql_address = options_.server.listen_address =
       is_leaf() ? "" : GetMysqlAddress();
-  options_.server.cluster_secret = kClusterSecret;
+  options_.server.get_cluster_secrets = [] {
+    return mysql::ClusterSecrets{std::string(kClusterSecret)};
+  };
   options_.server.storage.directory = fmt::format("{}/backups", kDataDirectory);
 }
 

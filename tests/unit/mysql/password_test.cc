@@ -9,7 +9,7 @@ constexpr std::string_view kNonce = "01234567890123456789";
 
 ScrambleResult TryPassword(std::string_view record, std::string_view secret,
                            std::string_view password) {
-  return VerifyScramble(record, secret, kNonce, ComputeScramble(password, kNonce));
+  return VerifyScramble(record, {std::string(secret)}, kNonce, ComputeScramble(password, kNonce));
 }
 
 TEST(PasswordTest, AcceptsOnlyTheRightPassword) {
@@ -22,7 +22,7 @@ TEST(PasswordTest, AcceptsOnlyTheRightPassword) {
 }
 
 TEST(PasswordTest, AScrambleIsValidForOneNonce) {
-  EXPECT_EQ(VerifyScramble(CreatePasswordRecord("right", ""), "", GenerateNonce(),
+  EXPECT_EQ(VerifyScramble(CreatePasswordRecord("right", ""), {}, GenerateNonce(),
                            ComputeScramble("right", kNonce)),
             ScrambleResult::kRejected);
 }
