@@ -37,12 +37,16 @@ Status ChangeState(const ReaderContext& context,
   }
 }
 
-// A reader finds the rows of a load from the schema change that has started it.
-Status CheckNoLoadIsRunning(const ClusterMap& map) {
+// A reader finds the rows of a load or a rewrite from the schema change that has started it.
+Status CheckNoJobWritesRows(const ClusterMap& map, const catalog::Catalog& catalog) {
   TL_ASSIGN_OR_RETURN(const ddl::JobMap jobs, ddl::DecodeJobs(map.state().catalog()));
   for (const auto& [id, job] : jobs) {
+    const catalog::TablePointer table = catalog.FindTable(job.table_id());
+    const bool is_changing = table != nullptr && table->change_settings.has_value();
     for (const ddl::Step& step : job.steps()) {
-      if (std::ranges::none_of(step.tables(), &ddl::TableChange::ingested_load_ids_size)) continue;
+      if (!is_changing &&
+          std::ranges::none_of(step.tables(), &ddl::TableChange::ingested_load_ids_size))
+        continue;
       return MakeError(errors::kRetryable,
                        "The binary log cannot start until job {} ({}) has ended", id,
                        job.operation());
@@ -61,7 +65,7 @@ Status StartBinaryLog(const ReaderContext& context, uint32_t parallel_stream_cou
     log.set_parallel_stream_count(std::min(parallel_stream_count, map.partition_count()));
     log.set_loss_epoch_sum(SumLossEpochs(map.state()));
     ddl::ListIndexStorageIds(*context.resources.get_catalog(), state);
-    return CheckNoLoadIsRunning(map);
+    return CheckNoJobWritesRows(map, *context.resources.get_catalog());
   }));
   const uint64_t catalog_version = context.GetMap()->state().catalog().version();
   return ChangeState(context, [&](const ClusterMap& map, ChangeLogState& state) -> Status {

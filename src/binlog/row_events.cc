@@ -36,8 +36,10 @@ void WriteMembers(const DataType& type, ByteWriter writer) {
 
 }  // namespace
 
-TableEncoder::TableEncoder(catalog::TablePointer table)
-    : table_(std::move(table)), codec_(*table_, table_->GetPrimaryIndex()) {
+TableEncoder::TableEncoder(catalog::TablePointer table, std::optional<uint32_t> required_position)
+    : table_(std::move(table)),
+      required_position_(required_position),
+      codec_(*table_, table_->GetPrimaryIndex()) {
   for (const catalog::Index& index : table_->indexes) {
     if (!index.is_unique) continue;
     for (const auto& part : index.columns) unique_key_positions_.push_back(part.position);
@@ -116,6 +118,8 @@ void TableEncoder::WriteOptionalMetadata(ByteWriter& writer) const {
 
 Status TableEncoder::EncodeRow(std::string_view stored_row, Row* row, std::string* image) const {
   TL_RETURN_IF_ERROR(codec_.DecodeValue(stored_row, row));
+  image->clear();
+  if (required_position_ && (*row)[*required_position_].is_null()) return OkStatus();
   image->assign((visible_positions_.size() + 7) / 8, '\0');
   ByteWriter writer(image);
   for (size_t i = 0; i < visible_positions_.size(); ++i) {
@@ -163,9 +167,9 @@ Status RowEventBuilder::AddChange(const TableEncoder& table,
   if (new_row) TL_RETURN_IF_ERROR(table.EncodeRow(*new_row, &new_row_, &new_image_));
   if (old_image_ == new_image_) return OkStatus();
   size_ += old_image_.size() + new_image_.size();
-  if (!old_row) {
+  if (old_image_.empty()) {
     AddImages(Phase::kInsert, table, new_image_);
-  } else if (!new_row) {
+  } else if (new_image_.empty()) {
     AddImages(Phase::kDelete, table, old_image_);
   } else if (table.ChangesUniqueKey(old_row_, new_row_)) {
     key_updates_[table.table().id].push_back({&table, old_image_, new_image_});

@@ -19,9 +19,11 @@ namespace twinleaf::binlog {
 // Turns the stored rows of one version of a table into row images, without the hidden columns.
 class TableEncoder {
  public:
-  explicit TableEncoder(catalog::TablePointer table);
+  // A stored row with NULL at `required_position` counts as absent.
+  explicit TableEncoder(catalog::TablePointer table,
+                        std::optional<uint32_t> required_position = std::nullopt);
 
-  // Decodes `stored_row` into `*row`, and replaces `*image`.
+  // Decodes `stored_row` into `*row`, and replaces `*image`, which is empty for an absent row.
   Status EncodeRow(std::string_view stored_row, Row* row, std::string* image) const;
   // Returns whether the rows differ in a column of a unique index.
   bool ChangesUniqueKey(RowView old_row, RowView new_row) const;
@@ -35,6 +37,7 @@ class TableEncoder {
   void WriteOptionalMetadata(ByteWriter& writer) const;
 
   const catalog::TablePointer table_;
+  const std::optional<uint32_t> required_position_;
   const execution::IndexCodec codec_;
   std::vector<uint32_t> visible_positions_;
   std::vector<uint32_t> unique_key_positions_;

@@ -121,10 +121,10 @@ class TableAlteration {
 
   // Existing rows must get the value that CURRENT_TIMESTAMP had when the schema change began.
   std::string FormatAddedColumn(const Column& column) {
-    if (column.initial_value.empty() || introspection::DescribeDefault(column, {}).kind !=
-                                            introspection::DefaultDescription::Kind::kCurrentTime) {
-      return FormatColumn(column);
-    }
+    const bool can_read_clock = (column.HasExpressionDefault() && column.type.IsTemporal()) ||
+                                introspection::DescribeDefault(column, {}).kind ==
+                                    introspection::DefaultDescription::Kind::kCurrentTime;
+    if (column.initial_value.empty() || !can_read_clock) return FormatColumn(column);
     last.push_back("MODIFY COLUMN " + FormatColumn(column));
     Value value;
     ByteReader reader(column.initial_value);
@@ -201,7 +201,8 @@ class StatementCollector {
   void AddAlterStatements(const Table& old_table, const Table& table) {
     const std::string name = QuoteIdentifier(old_table.name);
     if (std::ranges::count(old_table.indexes, table.GetPrimaryIndex().id, &catalog::Index::id) ==
-        0) {
+            0 ||
+        FindNumberedColumn(old_table, table)) {
       AddStatement(old_table.database, "TRUNCATE TABLE " + name);
     }
     // MySQL's RENAME TABLE adapts the names in constraints by itself.
@@ -268,6 +269,16 @@ class StatementCollector {
 TablePointer FindVisibleTable(const Catalog& catalog, TableId id) {
   const TablePointer table = catalog.FindTable(id);
   return table == nullptr || IsOmitted(table->database) ? nullptr : table;
+}
+
+std::optional<uint32_t> FindNumberedColumn(const Table& old_table, const Table& table) {
+  const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
+  if (!position) return std::nullopt;
+  const Column& column = table.columns[*position];
+  const std::optional<uint32_t> old_position = old_table.FindColumnById(column.id);
+  if (!old_position) return std::nullopt;
+  const Column& old_column = old_table.columns[*old_position];
+  return old_column.is_hidden && old_column.sequence_id != 0 ? position : std::nullopt;
 }
 
 std::vector<SchemaStatement> DescribeSchemaChange(const Catalog& old_catalog,

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_BINLOG_SCHEMA_STATEMENTS_H_
 #define TWINLEAF_BINLOG_SCHEMA_STATEMENTS_H_
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,6 +20,12 @@ struct SchemaStatement {
 
 // Returns the table `id` of `catalog`, or null if there is none that clients can see.
 catalog::TablePointer FindVisibleTable(const catalog::Catalog& catalog, TableId id);
+
+// Returns the position in `table` of the AUTO_INCREMENT column that a job has filled with new
+// numbers while it was hidden in the previous version, `old_table`. A replica would choose other
+// numbers, so DescribeSchemaChange() truncates such a table, and its rows must follow.
+std::optional<uint32_t> FindNumberedColumn(const catalog::Table& old_table,
+                                           const catalog::Table& table);
 
 // Returns the statements with which MySQL gets from the visible definitions of `old_catalog` to
 // those of its successor. They have no syntax that MySQL lacks.

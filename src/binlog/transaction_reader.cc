@@ -74,23 +74,26 @@ class SingleEntryCursor final : public Cursor {
 // Some tables, by the storage ids of their rows.
 class TableSet {
  public:
-  void AddTable(const catalog::TablePointer& table) {
-    tables_[table->GetPrimaryIndex().id] = {table};
+  // See TableEncoder for `required_position`.
+  void AddTable(const catalog::TablePointer& table,
+                std::optional<uint32_t> required_position = std::nullopt) {
+    tables_[table->GetPrimaryIndex().id] = {table, required_position};
   }
 
   // Returns null unless `key` is that of a row. Only one copy of a reference table counts.
   const TableEncoder* FindEncoder(PartitionId partition, std::string_view key) {
     const auto entry = tables_.find(access::GetStorageId(key));
     if (entry == tables_.end()) return nullptr;
-    auto& [table, encoder] = entry->second;
+    auto& [table, required_position, encoder] = entry->second;
     if (table->is_reference && partition != 0) return nullptr;
-    if (encoder == nullptr) encoder = std::make_unique<TableEncoder>(table);
+    if (encoder == nullptr) encoder = std::make_unique<TableEncoder>(table, required_position);
     return encoder.get();
   }
 
  private:
   struct Entry {
     catalog::TablePointer table;
+    std::optional<uint32_t> required_position;
     std::unique_ptr<TableEncoder> encoder;
   };
 
@@ -174,6 +177,7 @@ class TransactionReader {
     for (const auto& [database, text] : DescribeSchemaChange(*old_catalog, *schema_.catalog())) {
       TL_RETURN_IF_ERROR(EmitTransaction({MakeQueryEvent(database, text)}));
     }
+    TL_RETURN_IF_ERROR(EmitNumberedRows(*old_catalog));
     // RESTORE fills its tables before it publishes them.
     TableSet published_tables;
     std::optional<TableId> first_id;
@@ -187,6 +191,24 @@ class TransactionReader {
     return EmitEarlierRows(*first_id, {std::string(1, access::kLoadKeyPrefix), ""},
                            published_tables,
                            /*includes_commits=*/true);
+  }
+
+  // A job that numbers rows writes each of them, after it has allocated the column's sequence.
+  Status EmitNumberedRows(const catalog::Catalog& old_catalog) {
+    for (const auto& [id, old_table] : old_catalog.tables()) {
+      const catalog::TablePointer table = FindVisibleTable(*schema_.catalog(), id);
+      if (table == nullptr || table == old_table) continue;
+      const std::optional<uint32_t> position = FindNumberedColumn(*old_table, *table);
+      if (!position) continue;
+      TableSet numbered_table;
+      numbered_table.AddTable(table, position);
+      const catalog::Column& hidden_column =
+          old_table->columns[*old_table->FindColumnById(table->columns[*position].id)];
+      TL_RETURN_IF_ERROR(EmitEarlierRows(hidden_column.sequence_id,
+                                         {std::string(1, access::kLoadKeyPrefix), ""},
+                                         numbered_table, /*includes_commits=*/true));
+    }
+    return OkStatus();
   }
 
   // See ddl/load/load_commit.h.

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "ddl/parallel.h"
 #include "ddl/schema_change_log.h"
+#include "topology/change_log_state.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -41,6 +42,7 @@ StatusOr<SnapshotPointer> CatalogStore::GetSnapshot() {
         catalog::Catalog::Decode(state, snapshot_ == nullptr ? nullptr : snapshot_->catalog.get()));
   }
   TL_ASSIGN_OR_RETURN(snapshot->jobs, DecodeJobs(state));
+  snapshot->has_binary_log = topology::ReadChangeLogState(state).has_binary_log();
   return snapshot_ = std::move(snapshot);
 }
 

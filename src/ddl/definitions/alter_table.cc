@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/errors_binlog.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
 #include "ddl/definitions/publication.h"
@@ -499,6 +500,22 @@ class Alteration {
                });
   }
 
+  // A replica computes the default of the added `column` itself, unless that is one date or time.
+  Status CheckReplicasGetSameValues(const Column& column) const {
+    if (!builder_.snapshot().has_binary_log || !column.HasExpressionDefault()) return OkStatus();
+    TL_ASSIGN_OR_RETURN(const expression::ExpressionPtr value,
+                        BindStoredExpression(*column.default_expression, table_));
+    const bool is_logged = column.type.IsTemporal() && !value->HasAny(expression::kUsesColumns);
+    if (!value->HasAny(expression::kVolatile) &&
+        (is_logged || !value->HasAny(expression::kUsesStatementTime))) {
+      return OkStatus();
+    }
+    return MakeError(errors::kUnsafeForBinaryLog,
+                     "The default of column '{}' would give a replica other values; add the column "
+                     "without it, set the default, and then update the rows",
+                     column.name);
+  }
+
   // Decides where the values of each column come from. A converted column gets a new id.
   Status PlanColumnData() {
     const DependencyGraph graph(table_);
@@ -513,6 +530,7 @@ class Alteration {
         }
         TL_ASSIGN_OR_RETURN(const std::optional<std::string> initial_value,
                             ComputeInitialValue(column, table_, builder_.evaluation()));
+        TL_RETURN_IF_ERROR(CheckReplicasGetSameValues(column));
         RefuseZeroDates(column);
         column.initial_value = initial_value.value_or("");
         if (!initial_value.has_value()) transition_.computed_columns.insert(column.id);

@@ -25,6 +25,7 @@ struct CatalogSnapshot {
 
   catalog::CatalogPointer catalog;
   JobMap jobs;
+  bool has_binary_log = false;
 };
 
 StatusOr<JobMap> DecodeJobs(const topology::CatalogState& state);

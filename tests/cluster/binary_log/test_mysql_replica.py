@@ -4,11 +4,12 @@ import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 
+import pymysql
 import pytest
+from pymysql.constants import ER
 
 from tests.cluster.binary_log.replica import assert_equal_rows, follow_cluster, wait_for_replica
 from tests.cluster.harness import query
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 LARGE_DOCUMENT = json.dumps({"long": "x" * 70_000, "numbers": [1, -70_000, 2**40], "flag": True})
 VALUES_BY_TYPE = {
@@ -136,16 +137,48 @@ def test_schema_changes(connection, database, replica, compare_replica):
     assert query(replica, "SHOW DATABASES LIKE %s", database) == []
 
 
-@known_bug("journal/bugs/open/binary-log-omits-computed-values.md")
-def test_added_column_with_computed_values(connection, database, replica):
+@pytest.mark.parametrize(
+    ("columns", "change"),
+    [
+        ("id INT PRIMARY KEY, v INT", "ADD n INT AUTO_INCREMENT UNIQUE"),
+        ("id INT, v INT, KEY (id)", "ADD n INT AUTO_INCREMENT PRIMARY KEY"),
+        ("id INT PRIMARY KEY, v INT, n INT, KEY (n)", "MODIFY n INT AUTO_INCREMENT"),
+        ("id INT PRIMARY KEY, v INT", "ADD n DATETIME(6) DEFAULT (NOW(6) + INTERVAL 1 DAY)"),
+    ],
+)
+def test_added_column_with_computed_values(
+    cluster, connection, database, compare_replica, columns, change
+):
+    query(connection, f"CREATE TABLE t ({columns})")
+    query(connection, f"INSERT INTO t (id, v) VALUES {','.join(f'({i}, 0)' for i in range(500))}")
+    with cluster.connect(2, database=database) as operator, ThreadPoolExecutor() as executor:
+        job = executor.submit(query, operator, f"ALTER TABLE t {change}")
+        row_id = 0
+        while not job.done():
+            row_id += 2
+            for statement in (
+                f"UPDATE t SET v = 1 WHERE id = {row_id}",
+                f"DELETE FROM t WHERE id = {row_id + 1}",
+                f"INSERT INTO t (id, v) VALUES ({row_id + 500}, 0)",
+            ):
+                try:
+                    query(connection, statement)
+                except pymysql.OperationalError as error:
+                    if error.args[0] != ER.LOCK_DEADLOCK:
+                        raise
+        job.result()
+    compare_replica()
+
+
+def test_added_column_with_a_random_default_is_refused(connection, compare_replica):
     query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
-    query(connection, f"INSERT INTO t VALUES {','.join(f'({i})' for i in range(50))}")
-    query(connection, "ALTER TABLE t ADD n INT AUTO_INCREMENT UNIQUE")
-    wait_for_replica(replica, connection)
-    statement = f"SELECT * FROM {database}.t ORDER BY id"
-    assert_known_bug_fixed(
-        query(connection, statement) == query(replica, statement), "the replica has other numbers"
-    )
+    query(connection, "INSERT INTO t VALUES (1), (2)")
+    with pytest.raises(pymysql.OperationalError, match=r"1674.*column 'u'"):
+        query(connection, "ALTER TABLE t ADD u CHAR(36) DEFAULT (UUID())")
+    query(connection, "ALTER TABLE t ADD u CHAR(36)")
+    query(connection, "ALTER TABLE t MODIFY u CHAR(36) DEFAULT (UUID())")
+    query(connection, "UPDATE t SET u = UUID()")
+    compare_replica()
 
 
 def test_exchanged_unique_keys(connection, compare_replica):
