@@ -37,7 +37,7 @@ std::string QualifyName(const Object& object) {
 
 Table RemoveDistribution(Table table) {
   table.is_reference = table.has_explicit_shard_key = false;
-  for (catalog::Index& index : table.indexes) index.is_global = false;
+  for (catalog::Index& index : table.indexes) index.is_global = index.is_declared_local = false;
   return table;
 }
 

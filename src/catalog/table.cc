@@ -82,6 +82,7 @@ void EncodeIndex(const Index& index, stored::Index& output) {
   output.set_is_global(index.is_global);
   output.set_is_hidden(index.is_hidden);
   output.set_has_duplicates(index.has_duplicates);
+  output.set_is_declared_local(index.is_declared_local);
   output.set_state(static_cast<uint32_t>(index.state));
   output.set_comment(index.comment);
   if (!index.shadow.has_value()) return;
@@ -107,6 +108,7 @@ Index DecodeIndex(const stored::Index& input) {
                              column.truncates_sort_key()});
   }
   index.has_duplicates = input.has_duplicates();
+  index.is_declared_local = input.is_declared_local();
   if (!input.has_shadow()) return index;
   const stored::ShadowLayout& shadow = input.shadow();
   index.shadow = {.stores_rows = shadow.stores_rows(),

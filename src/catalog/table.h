@@ -121,6 +121,8 @@ struct Index {
   std::optional<ShadowLayout> shadow;
   // Rows that FORCE or RESTORE has recovered repeat its unique key. Such an index is not kPublic.
   bool has_duplicates = false;
+  // The definition has LOCAL, so nothing gives the index entries outside the partitions of its rows.
+  bool is_declared_local = false;
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull };
@@ -186,6 +188,10 @@ struct Table {
 
   const Index& GetPrimaryIndex() const { return indexes.front(); }
   bool HasHiddenKey() const { return columns[GetPrimaryIndex().columns[0].position].is_hidden; }
+  // All rows of all unsharded tables are in one partition: that of the empty shard key.
+  bool IsUnsharded() const { return has_explicit_shard_key && shard_key.empty(); }
+  // Returns whether different partitions have different rows.
+  bool IsSharded() const { return !is_reference && !IsUnsharded(); }
   // Returns whether `index` has every column of the shard key, in full.
   bool ContainsShardKey(const Index& index) const;
   // Returns whether `index` is unique and rows with equal keys could be in different partitions.
@@ -206,7 +212,7 @@ struct Table {
   std::vector<Column> columns;
   ColumnId next_column_id = 0;
   std::vector<uint32_t> shard_key;
-  // Whether the definition had a SHARD KEY clause.
+  // Whether the definition had a SHARD KEY clause, or UNSHARDED.
   bool has_explicit_shard_key = false;
   // The first is the primary index, which is local and stores the rows.
   std::vector<Index> indexes;

@@ -186,7 +186,7 @@ void IndexCodec::EncodeValue(RowView row, std::string* value) const {
 }
 
 PartitionId IndexCodec::GetPartition(RowView row, uint32_t partition_count) const {
-  if (routing_columns_.empty()) return 0;
+  if (table_->is_reference) return 0;
   std::string key;
   AppendKeyParts(routing_columns_, row, &key);
   return GetPartitionOfHash(HashShardKey(key), partition_count);

@@ -60,7 +60,7 @@ class IndexCodec {
   const std::string& key_prefix() const { return key_prefix_; }
   // See plan::GetKeyColumns().
   const std::vector<catalog::IndexColumn>& key_columns() const { return key_columns_; }
-  // The columns whose hash selects the partition of an entry. Empty for a reference table.
+  // The columns whose hash selects the partition of an entry. Empty unless the table is sharded.
   const std::vector<catalog::IndexColumn>& routing_columns() const { return routing_columns_; }
   // The columns in the value of a secondary entry. They locate the row.
   const std::vector<catalog::IndexColumn>& stored_columns() const { return stored_columns_; }

@@ -83,7 +83,7 @@ std::string FormatIndex(const Table& table, const Index& index) {
                           : fmt::format("{}{}KEY {}", index.is_unique ? "UNIQUE " : "",
                                         is_declared_global ? HideFromMysql("GLOBAL") + " " : "",
                                         QuoteIdentifier(index.name));
-  return fmt::format("{} ({}){}", head, fmt::join(parts, ","),
+  return fmt::format("{} ({}){}{}", head, fmt::join(parts, ","), index.is_declared_local ? " " + HideFromMysql("LOCAL") : "",
                      FormatComment(" COMMENT ", index.comment));
 }
 
@@ -239,7 +239,9 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
     text += " " + HideFromMysql(fmt::format("TTL={} + INTERVAL {}", QuoteIdentifier(column.name),
                                             column.ttl_interval));
   }
-  if (table.has_explicit_shard_key) {
+  if (table.IsUnsharded()) {
+    text += " " + HideFromMysql("UNSHARDED");
+  } else if (table.has_explicit_shard_key) {
     text += " " + HideFromMysql("SHARD KEY " + FormatColumnNames(table, table.shard_key, ","));
   }
   return table.is_reference ? text + " " + HideFromMysql("REFERENCE") : text;

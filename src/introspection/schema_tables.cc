@@ -62,7 +62,7 @@ void GenerateTables(MetadataSource& source, RowWriter& writer) {
                    kNull,
                    table->collation,
                    kNull,
-                   table->is_reference ? "reference" : "",
+                   table->IsSharded() ? "" : table->is_reference ? "reference" : "unsharded",
                    table->comment});
   }
   for (const catalog::View* view : source.ListViews()) {

@@ -366,6 +366,9 @@ struct Route {
 
   // Whether a call can have several targets.
   bool SpansPartitions() const { return kind == Kind::kAll || keys.size() > 1; }
+  // Whether the only target is the partition of the unsharded tables, whose shard key is empty.
+  bool IsUnsharded() const { return kind == Kind::kKeys && key_types.empty(); }
+  static Route MakeUnsharded() { return {Kind::kKeys, std::vector<std::vector<Expression>>(1)}; }
 
   Kind kind = Kind::kAll;
   // Each key has one value for each of `key_types`, the types of the shard key's columns. A key

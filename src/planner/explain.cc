@@ -162,7 +162,7 @@ class Explainer {
   void Describe(const plan::Insert& insert) {
     const catalog::Table& table = *insert.target.table;
     constexpr std::string_view kNames[] = {"Insert", "Replace", "Upsert"};
-    plan::Route route{.kind = plan::Route::Kind::kAll};
+    plan::Route route = table.IsUnsharded() ? plan::Route::MakeUnsharded() : plan::Route();
     const auto* values = std::get_if<plan::Values>(&insert.source->operation);
     bool is_routed = values != nullptr;
     for (const uint32_t position : table.shard_key) {
@@ -178,7 +178,7 @@ class Explainer {
     }
     AddLine(
         fmt::format("{} {} partitions={}", kNames[static_cast<int>(insert.on_duplicate)],
-                    table.name, is_routed || table.is_reference ? FormatRoute(route) : "by row"),
+                    table.name, is_routed || !table.IsSharded() ? FormatRoute(route) : "by row"),
         {insert.source});
   }
 

@@ -40,6 +40,7 @@ struct IndexDefinition {
   std::vector<KeyPart> parts;
   bool is_global = false;
   std::string comment;
+  bool is_local = false;  // Excludes `is_global`.
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull };
@@ -84,6 +85,7 @@ struct TableOptions {
   std::optional<uint64_t> auto_increment;
   std::optional<std::string> comment;
   std::optional<TtlOption> ttl;
+  bool is_unsharded = false;
 };
 
 struct CreateDatabase {

@@ -165,9 +165,13 @@ class Alteration {
       std::ranges::stable_partition(secondary_indexes, was_not_null_key);
   }
 
+  bool HasShardKeyClause() const {
+    return !statement_.shard_key.empty() || statement_.options.is_unsharded;
+  }
+
   Status ChangeShardKey() {
-    if (statement_.shard_key.empty()) return OkStatus();
-    TL_RETURN_IF_ERROR(SetShardKey(statement_.shard_key, table_));
+    if (!HasShardKeyClause()) return OkStatus();
+    TL_RETURN_IF_ERROR(SetShardKey(statement_.shard_key, statement_.options, table_));
     moves_rows_ |= !std::ranges::equal(
         old_.shard_key, table_.shard_key, [this](uint32_t old_position, uint32_t position) {
           return old_.columns[old_position].id == table_.columns[position].id;
@@ -347,7 +351,7 @@ class Alteration {
                        key.name);
     }
     if (std::ranges::count(table_.shard_key, position) != 0 && table_.has_explicit_shard_key &&
-        statement_.shard_key.empty()) {
+        !HasShardKeyClause()) {
       return MakeUnsupportedError("dropping a column of the SHARD KEY");
     }
     if (!table_.columns[position].ttl_interval.empty() && !statement_.options.ttl) {

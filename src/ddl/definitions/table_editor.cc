@@ -84,8 +84,9 @@ Status AddIndex(const sql::IndexDefinition& definition, Table& table, ChangeBuil
   }
   Index index{.id = builder.AllocateId(),
               .is_unique = definition.kind != sql::IndexDefinition::Kind::kPlain,
-              .is_global = definition.is_global && !table.is_reference,
-              .comment = definition.comment};
+              .is_global = definition.is_global && table.IsSharded(),
+              .comment = definition.comment,
+              .is_declared_local = definition.is_local};
   for (const sql::KeyPart& part : definition.parts) {
     TL_ASSIGN_OR_RETURN(const uint32_t position, FindKeyColumn(table, part.column));
     if (std::ranges::count(index.columns, position, &IndexColumn::position) != 0) {
@@ -227,10 +228,13 @@ Status ValidateNewIndexName(std::string_view name, const Table& table) {
   return MakeError(errors::kDuplicateIndex, "Duplicate key name '{}'", name);
 }
 
-Status SetShardKey(const std::vector<std::string>& names, Table& table) {
-  if (names.empty()) return OkStatus();
+Status SetShardKey(const std::vector<std::string>& names, const sql::TableOptions& options, Table& table) {
+  if (names.empty() && !options.is_unsharded) return OkStatus();
   if (table.is_reference) {
-    return MakeError(errors::kInvalidArgument, "A reference table cannot have a SHARD KEY");
+    return MakeError(errors::kInvalidArgument, "A reference table cannot {}", names.empty() ? "be UNSHARDED" : "have a SHARD KEY");
+  }
+  if (options.is_unsharded && !names.empty()) {
+    return MakeError(errors::kInvalidArgument, "An UNSHARDED table cannot have a SHARD KEY");
   }
   table.has_explicit_shard_key = true;
   table.shard_key.clear();
@@ -329,7 +333,7 @@ void NormalizeIndexes(Table& table) {
       }
     }
     const bool stores_rows = &index == &table.indexes.front();
-    index.is_global = !stores_rows && (index.is_global || table.RequiresGlobalIndex(index));
+    index.is_global = !stores_rows && table.IsSharded() && (index.is_global || table.RequiresGlobalIndex(index));
   }
 }
 

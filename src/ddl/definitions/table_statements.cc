@@ -46,7 +46,7 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
   for (const sql::ColumnDefinition& column : columns) {
     TL_RETURN_IF_ERROR(InsertColumn(column, table.columns.size(), table, builder));
   }
-  TL_RETURN_IF_ERROR(SetShardKey(statement.shard_key, table));
+  TL_RETURN_IF_ERROR(SetShardKey(statement.shard_key, statement.options, table));
   TL_RETURN_IF_ERROR(SetTtl(statement.options, table));
   TL_RETURN_IF_ERROR(AddConstraints(statement.elements, table, builder));
   for (size_t i = 0; i < columns.size(); ++i) {

@@ -127,6 +127,10 @@ class TableValidator {
       return MakeError(errors::kKeyTooLong,
                        "Specified key was too long; max key length is {} bytes", kMaxKeySize);
     }
+    if (index.is_declared_local && index.is_global) {
+      return MakeError(errors::kInvalidArgument,
+                       "The unique key '{}' cannot be LOCAL, because it lacks a column of the shard key", index.name);
+    }
     if (!index.has_duplicates) return OkStatus();
     return MakeError(errors::kDuplicateEntry,
                      "Rows repeat values of the unique key '{}', so the table refuses writes. Drop "

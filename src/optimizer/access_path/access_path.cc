@@ -12,7 +12,7 @@ namespace {
 
 using expression::FunctionId;
 
-constexpr double kReferenceRowCount = 1e5;
+constexpr double kSmallTableRowCount = 1e5;  // Of a reference table or an unsharded one.
 constexpr double kPartitionRowCount = 1e4;
 constexpr double kEqualitySelectivity = 1e-3;
 // A join column is assumed to be a foreign key with few rows for each value.
@@ -66,6 +66,9 @@ plan::Route FindKeyRoute(const Source& source, const plan::Slots& key,
   if (!route.keys.empty()) route.kind = plan::Route::Kind::kKeys;
   return route;
 }
+
+// Returns whether `route` selects some values of a shard key.
+bool HasKeyValues(const plan::Route& route) { return !route.keys.empty() && !route.IsUnsharded(); }
 
 double EstimateEqualitySelectivity(const DataType& column, bool is_join) {
   if (is_join) return kJoinSelectivity;
@@ -174,11 +177,11 @@ AccessPath EvaluateLocalIndex(const Source& source, uint32_t position, const pla
   if (std::ranges::find(source.usable_indexes, position) != source.usable_indexes.end()) {
     path.ranges = FindIndexRanges(source, position, conjuncts);
   }
-  const double table_rows = source.table->is_reference ? kReferenceRowCount : kTableRowCount;
+  const double table_rows = source.table->IsSharded() ? kTableRowCount : kSmallTableRowCount;
   for (const plan::IndexRange& range : path.ranges) {
     path.row_count += EstimateRangeRows(range, *source.table, position, table_rows);
   }
-  const double reachable_rows = route.keys.empty()
+  const double reachable_rows = !HasKeyValues(route)
                                     ? table_rows
                                     : std::min(table_rows, kPartitionRowCount * route.keys.size());
   path.row_count = path.ranges.empty() || HasOnlyExclusions(path.ranges)
@@ -289,7 +292,7 @@ AccessPath PreferOrderedPath(const Source& source, const std::vector<AccessPath>
   if (source.table->indexes[cheapest.index].is_global || IsPointLookup(source, cheapest))
     return *best;
   // The rows of a shard key value are a small part of their partition.
-  const bool is_routed = !cheapest.route.keys.empty();
+  const bool is_routed = HasKeyValues(cheapest.route);
   const auto has_equality = [](const AccessPath& path) {
     return !path.ranges.empty() && !path.ranges[0].prefix.empty();
   };
@@ -367,6 +370,7 @@ plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts) {
                                 source.lock->wait != plan::RowLock::Wait::kSkipLocked,
             .uses_transaction_copy = source.lock->mode == access::LockMode::kShared};
   }
+  if (source.table->IsUnsharded()) return plan::Route::MakeUnsharded();
   plan::Slots key;
   for (const uint32_t position : source.table->shard_key)
     key.push_back(source.first_slot + position);
@@ -393,7 +397,7 @@ AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjunct
     AddAlternatives(source, conjuncts, paths, best);
   }
   double row_count = best.row_count;
-  if (!route.keys.empty()) row_count = std::min(row_count, kRowsPerShardKey * route.keys.size());
+  if (HasKeyValues(route)) row_count = std::min(row_count, kRowsPerShardKey * route.keys.size());
   for (const AccessPath& path : paths) row_count = std::min(row_count, path.row_count);
   best.row_count = std::max(
       1.0, std::min(row_count, kTableRowCount * EstimateSelectivity(conjuncts, source.slots)));

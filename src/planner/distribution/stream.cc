@@ -51,7 +51,7 @@ bool Stream::IsColocatedWith(const Stream& other) const {
   if ((reads_snapshot || other.reads_snapshot) && (reads_latest_rows || other.reads_latest_rows)) {
     return false;
   }
-  if (other.IsReplicated()) return true;
+  if (other.IsReplicated() || (route.IsUnsharded() && other.route.IsUnsharded())) return true;
   if (partition_key.empty() || partition_key.size() != other.partition_key.size()) return false;
   for (size_t i = 0; i < partition_key.size(); ++i) {
     if (!HaveSameKeyEncoding(route.key_types[i], other.route.key_types[i]) ||

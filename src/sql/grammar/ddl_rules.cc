@@ -28,6 +28,8 @@ void ReadIndexOptions(TokenStream& tokens, IndexDefinition& index) {
   while (true) {
     if (tokens.Accept("GLOBAL")) {
       index.is_global = true;
+    } else if (tokens.Accept("LOCAL")) {
+      index.is_local = true;
     } else if (tokens.Accept("COMMENT")) {
       index.comment = tokens.ReadString();
     } else if (!tokens.AcceptAny({"USING BTREE", "USING HASH", "VISIBLE"})) {
@@ -41,14 +43,18 @@ void ReadIndexParts(TokenStream& tokens, IndexDefinition& index) {
   ReadIndexOptions(tokens, index);
   index.parts = ReadParenthesizedList(tokens, ReadKeyPart);
   ReadIndexOptions(tokens, index);
+  if (index.is_global && index.is_local) tokens.FailSyntax();
 }
 
-// Reads [GLOBAL] [UNIQUE] [GLOBAL].
+// Reads [GLOBAL | LOCAL] [UNIQUE] [GLOBAL | LOCAL].
 IndexDefinition ReadIndexKind(TokenStream& tokens) {
   tokens.RefuseAny({"FULLTEXT", "SPATIAL"}, "the index type ");
   IndexDefinition index{.is_global = tokens.Accept("GLOBAL")};
+  index.is_local = tokens.Accept("LOCAL");
   if (tokens.Accept("UNIQUE")) index.kind = IndexKind::kUnique;
   index.is_global |= tokens.Accept("GLOBAL");
+  // In UNIQUE local (...), the word is the name of the index.
+  if (tokens.IsAny({"LOCAL KEY", "LOCAL INDEX"})) index.is_local = tokens.Accept("LOCAL");
   return index;
 }
 
@@ -88,7 +94,7 @@ CheckDefinition ReadCheck(TokenStream& tokens, std::string name) {
 
 bool IsConstraint(const TokenStream& tokens) {
   return tokens.IsAny({"CONSTRAINT", "PRIMARY", "UNIQUE", "KEY", "INDEX", "FOREIGN", "CHECK",
-                       "FULLTEXT", "SPATIAL", "GLOBAL UNIQUE", "GLOBAL KEY", "GLOBAL INDEX"});
+                       "FULLTEXT", "SPATIAL", "GLOBAL UNIQUE", "GLOBAL KEY", "GLOBAL INDEX", "LOCAL UNIQUE", "LOCAL KEY", "LOCAL INDEX"});
 }
 
 void ReadConstraint(TokenStream& tokens, TableElements& elements) {
@@ -210,6 +216,8 @@ bool AcceptTableOption(TokenStream& tokens, TableOptions& options) {
     options.comment = tokens.ReadString();
   } else if (tokens.AcceptAny({"TTL =", "TTL"})) {
     options.ttl = ReadTtlOption(tokens);
+  } else if (tokens.Accept("UNSHARDED")) {
+    options.is_unsharded = true;
   } else if (tokens.AcceptAny({"ENGINE =", "ENGINE"})) {
     // These engines store what they are given, so a transactional table can stand in for them.
     const std::string engine = tokens.ReadLowerCaseName();
@@ -343,7 +351,13 @@ DdlStatement ReadCreate(TokenStream& tokens) {
   }
   if (tokens.Accept("TABLE")) return {ReadCreateTable(tokens, false)};
   if (tokens.Accept("REFERENCE TABLE")) return {ReadCreateTable(tokens, true)};
-  if (tokens.IsAny({"INDEX", "UNIQUE", "GLOBAL", "FULLTEXT", "SPATIAL"})) {
+  if (tokens.Accept("UNSHARDED TABLE")) {
+    CreateTable create = ReadCreateTable(tokens, false);
+    if (create.like) tokens.FailUnsupported("CREATE UNSHARDED TABLE ... LIKE");
+    create.options.is_unsharded = true;
+    return {std::move(create)};
+  }
+  if (tokens.IsAny({"INDEX", "UNIQUE", "GLOBAL", "LOCAL", "FULLTEXT", "SPATIAL"})) {
     return {ReadCreateIndex(tokens)};
   }
   return {ReadView(tokens, {.or_replace = tokens.Accept("OR REPLACE")})};
