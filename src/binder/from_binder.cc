@@ -131,7 +131,8 @@ BoundFrom FromBinder::BindTable(const catalog::TablePointer& table, const std::s
                       table, position, source.get()});
   }
   for (uint32_t index = 0; index < table->indexes.size(); ++index) {
-    if (table->indexes[index].state == catalog::SchemaState::kPublic) {
+    if (table->indexes[index].state == catalog::SchemaState::kPublic &&
+        !table->indexes[index].IsLookup()) {
       source->usable_indexes.push_back(index);
     }
   }

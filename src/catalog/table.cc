@@ -83,6 +83,8 @@ void EncodeIndex(const Index& index, stored::Index& output) {
   output.set_is_hidden(index.is_hidden);
   output.set_has_duplicates(index.has_duplicates);
   output.set_is_declared_local(index.is_declared_local);
+  output.set_lookup_part_count(index.lookup_part_count);
+  output.set_routing_part_count(index.routing_part_count);
   output.set_state(static_cast<uint32_t>(index.state));
   output.set_comment(index.comment);
   if (!index.shadow.has_value()) return;
@@ -109,6 +111,8 @@ Index DecodeIndex(const stored::Index& input) {
   }
   index.has_duplicates = input.has_duplicates();
   index.is_declared_local = input.is_declared_local();
+  index.lookup_part_count = input.lookup_part_count();
+  index.routing_part_count = input.routing_part_count();
   if (!input.has_shadow()) return index;
   const stored::ShadowLayout& shadow = input.shadow();
   index.shadow = {.stores_rows = shadow.stores_rows(),
@@ -151,6 +155,7 @@ bool HasValidPositions(const Table& table) {
       return false;
     }
     return !index.columns.empty() &&
+           std::max(index.lookup_part_count, index.routing_part_count) <= index.CountWholeParts() &&
            std::ranges::all_of(index.columns, is_position, &IndexColumn::position);
   };
   const auto is_valid_key = [&](const ForeignKey& key) {
@@ -161,6 +166,14 @@ bool HasValidPositions(const Table& table) {
          std::ranges::all_of(table.shard_key, is_position) &&
          std::ranges::all_of(table.indexes, is_valid_index) &&
          std::ranges::all_of(table.foreign_keys, is_valid_key);
+}
+
+bool ContainsColumns(std::span<const IndexColumn> parts, std::span<const uint32_t> positions) {
+  return std::ranges::all_of(positions, [&](uint32_t position) {
+    return std::ranges::any_of(parts, [&](const IndexColumn& part) {
+      return part.position == position && part.prefix_length == 0;
+    });
+  });
 }
 
 bool AreCompatible(DataType child, DataType parent) {
@@ -188,6 +201,17 @@ bool AreNamesEqual(std::string_view left, std::string_view right) {
 
 bool AreNamesSpelledAlike(std::string_view left, std::string_view right) {
   return absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
+}
+
+bool Index::StartsWith(std::span<const uint32_t> positions) const {
+  return CountWholeParts() >= positions.size() &&
+         std::ranges::equal(std::span(columns).first(positions.size()), positions, {},
+                            &IndexColumn::position);
+}
+
+uint32_t Index::CountWholeParts() const {
+  const auto is_prefix = [](const IndexColumn& part) { return part.prefix_length != 0; };
+  return std::ranges::find_if(columns, is_prefix) - columns.begin();
 }
 
 bool ForeignKey::References(const Table& parent) const {
@@ -246,11 +270,29 @@ std::optional<uint32_t> Table::FindAutoIncrementColumn() const {
 }
 
 bool Table::ContainsShardKey(const Index& index) const {
-  return std::ranges::all_of(shard_key, [&](uint32_t position) {
-    return std::ranges::any_of(index.columns, [&](const IndexColumn& column) {
-      return column.position == position && column.prefix_length == 0;
-    });
+  return ContainsColumns(index.columns, shard_key);
+}
+
+bool Table::IsRoutedByPrefix(const Index& index, size_t part_count) const {
+  return index.is_global ? part_count == index.columns.size()
+                         : ContainsColumns(std::span(index.columns).first(part_count), shard_key);
+}
+
+bool Table::HasRoutedIndex(const ForeignKey& key) const {
+  return std::ranges::any_of(indexes, [&](const Index& index) {
+    return index.StartsWith(key.columns) &&
+           (IsRoutedByPrefix(index, key.columns.size()) ||
+            (index.lookup_part_count != 0 && index.lookup_part_count <= key.columns.size()));
   });
+}
+
+const Index* Table::FindLookupIndex(const Index& index) const {
+  if (index.lookup_part_count == 0) return nullptr;
+  const auto found = std::ranges::find_if(indexes, [&](const Index& other) {
+    return other.IsLookup() && other.state == SchemaState::kPublic &&
+           other.name == index.GetLookupName();
+  });
+  return found == indexes.end() ? nullptr : &*found;
 }
 
 Status Table::CheckUniqueKeys() const {

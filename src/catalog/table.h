@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -104,6 +105,15 @@ struct ShadowLayout {
 };
 
 struct Index {
+  // A lookup index is a hidden global copy of another index. It tells which partitions have rows
+  // with given values.
+  bool IsLookup() const { return routing_part_count != 0; }
+  std::string GetLookupName() const { return name + " lookup"; }
+  // Returns whether the first columns are those at `positions`, in full.
+  bool StartsWith(std::span<const uint32_t> positions) const;
+  // Returns the number of columns before the first one with a prefix length.
+  uint32_t CountWholeParts() const;
+
   StorageId id = 0;
   std::string name;
   std::vector<IndexColumn> columns;
@@ -121,8 +131,14 @@ struct Index {
   std::optional<ShadowLayout> shadow;
   // Rows that FORCE or RESTORE has recovered repeat its unique key. Such an index is not kPublic.
   bool has_duplicates = false;
-  // The definition has LOCAL, so nothing gives the index entries outside the partitions of its rows.
+  // The definition has LOCAL, so nothing gives the index entries outside the partitions of its
+  // rows.
   bool is_declared_local = false;
+  // If nonzero, the index has a lookup index with this `routing_part_count`.
+  uint32_t lookup_part_count = 0;
+  // Nonzero only in a lookup index: the number of leading columns that shard its entries. An entry
+  // with NULL in one of them is in the partition of its row, so that those share no partition.
+  uint32_t routing_part_count = 0;
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull };
@@ -181,6 +197,8 @@ struct Table {
   std::optional<uint32_t> FindColumnById(ColumnId column_id) const;
   // Ignores case, and skips hidden indexes. Returns null if there is none.
   const Index* FindIndex(std::string_view index_name) const;
+  // Returns the public lookup index of `index`, or null.
+  const Index* FindLookupIndex(const Index& index) const;
   // Returns the AUTO_INCREMENT column, which is never the hidden key.
   std::optional<uint32_t> FindAutoIncrementColumn() const;
   std::optional<uint32_t> FindTtlColumn() const;
@@ -194,6 +212,11 @@ struct Table {
   bool IsSharded() const { return !is_reference && !IsUnsharded(); }
   // Returns whether `index` has every column of the shard key, in full.
   bool ContainsShardKey(const Index& index) const;
+  // Returns whether the first `part_count` columns of `index`, which is no lookup index, determine
+  // the partition of an entry.
+  bool IsRoutedByPrefix(const Index& index, size_t part_count) const;
+  // Returns whether a search for the rows with one value of `key` reaches one partition.
+  bool HasRoutedIndex(const ForeignKey& key) const;
   // Returns whether `index` is unique and rows with equal keys could be in different partitions.
   bool RequiresGlobalIndex(const Index& index) const {
     return index.is_unique && !ContainsShardKey(index);

@@ -85,9 +85,10 @@ IndexCodec::IndexCodec(const catalog::Table& table, const catalog::Index& index)
       index_(&index),
       key_prefix_(MakeKeyPrefix(index.id)),
       key_columns_(plan::GetKeyColumns(table, index)) {
-  const std::vector<uint32_t>& shard_key = index.shadow ? index.shadow->shard_key : table.shard_key;
+  const std::vector<uint32_t>& shard_key = GetShardKey();
   if (index.shadow ? index.shadow->is_global : index.is_global) {
     routing_columns_ = index.columns;
+    if (index.IsLookup()) routing_columns_.resize(index.routing_part_count);
   } else {
     for (const uint32_t position : shard_key) routing_columns_.push_back({position});
   }
@@ -188,7 +189,12 @@ void IndexCodec::EncodeValue(RowView row, std::string* value) const {
 PartitionId IndexCodec::GetPartition(RowView row, uint32_t partition_count) const {
   if (table_->is_reference) return 0;
   std::string key;
-  AppendKeyParts(routing_columns_, row, &key);
+  const auto is_null = [&](const auto& column) { return row[column.position].is_null(); };
+  if (index_->IsLookup() && std::ranges::any_of(routing_columns_, is_null)) {
+    for (const uint32_t position : GetShardKey()) AppendKeyPart(row[position], {position}, &key);
+  } else {
+    AppendKeyParts(routing_columns_, row, &key);
+  }
   return GetPartitionOfHash(HashShardKey(key), partition_count);
 }
 

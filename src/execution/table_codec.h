@@ -101,6 +101,9 @@ class IndexCodec {
   const std::vector<catalog::IndexColumn>& GetPrimaryKey() const {
     return index_->shadow ? index_->shadow->primary_key : table_->GetPrimaryIndex().columns;
   }
+  const std::vector<uint32_t>& GetShardKey() const {
+    return index_->shadow ? index_->shadow->shard_key : table_->shard_key;
+  }
   void AppendKeyParts(std::span<const catalog::IndexColumn> columns, RowView row,
                       std::string* key) const;
   void AddStoredColumn(catalog::IndexColumn column);

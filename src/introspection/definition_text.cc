@@ -83,7 +83,8 @@ std::string FormatIndex(const Table& table, const Index& index) {
                           : fmt::format("{}{}KEY {}", index.is_unique ? "UNIQUE " : "",
                                         is_declared_global ? HideFromMysql("GLOBAL") + " " : "",
                                         QuoteIdentifier(index.name));
-  return fmt::format("{} ({}){}{}", head, fmt::join(parts, ","), index.is_declared_local ? " " + HideFromMysql("LOCAL") : "",
+  return fmt::format("{} ({}){}{}", head, fmt::join(parts, ","),
+                     index.is_declared_local ? " " + HideFromMysql("LOCAL") : "",
                      FormatComment(" COMMENT ", index.comment));
 }
 

@@ -62,7 +62,9 @@ void GenerateTables(MetadataSource& source, RowWriter& writer) {
                    kNull,
                    table->collation,
                    kNull,
-                   table->IsSharded() ? "" : table->is_reference ? "reference" : "unsharded",
+                   table->IsSharded()    ? ""
+                   : table->is_reference ? "reference"
+                                         : "unsharded",
                    table->comment});
   }
   for (const catalog::View* view : source.ListViews()) {

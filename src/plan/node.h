@@ -64,12 +64,12 @@ struct IndexRange {
 };
 
 // Returns the columns that order the entries of `index` and that ranges can restrict: its own, and
-// unless it is unique or global those of the primary key.
+// those of the primary key if it is a lookup index, or neither unique nor global.
 inline std::vector<catalog::IndexColumn> GetKeyColumns(const catalog::Table& table,
                                                        const catalog::Index& index) {
   std::vector<catalog::IndexColumn> columns = index.columns;
   const catalog::Index& primary = table.GetPrimaryIndex();
-  if (!index.is_unique && !index.is_global && &index != &primary) {
+  if (index.IsLookup() || (!index.is_unique && !index.is_global && &index != &primary)) {
     columns.insert(columns.end(), primary.columns.begin(), primary.columns.end());
   }
   return columns;
@@ -356,6 +356,8 @@ struct EachPartition {
   NodePointer input;
 };
 
+struct PartitionLookup;
+
 struct Route {
   enum class Kind : uint8_t {
     kAll,
@@ -380,6 +382,10 @@ struct Route {
   // With kFirst: it only takes shared locks, so it runs in the copy that the transaction uses for
   // those.
   bool uses_transaction_copy = false;
+  // With kKeys: the fragment of a single key may run in all partitions too.
+  bool can_fan_out = false;
+  // Optional, with kAll. It finds the only partitions in which the fragment has rows.
+  std::shared_ptr<const PartitionLookup> lookup;
 };
 
 // Reads a sorted result with several calls, each for more rows than the last, so that a consumer
@@ -406,6 +412,14 @@ struct Remote {
   // The planner expects few rows, so the program is a kShortRead unless it locks.
   bool is_short = false;
   std::optional<Pagination> pagination;
+};
+
+// Reads the shard keys of the rows in some ranges of a lookup index, unless there are too many.
+struct PartitionLookup {
+  // It can read the bindings of the Remote that it routes, and has none of its own.
+  Remote entries;
+  std::vector<Expression> shard_key;  // References to the outputs of `entries`.
+  Slot max_entry_count = 0;           // An input: the limit of the entries from one partition.
 };
 
 struct Node {

@@ -140,6 +140,7 @@ class Explainer {
 
   std::string FormatRoute(const plan::Route& route) const {
     using enum plan::Route::Kind;
+    if (route.lookup != nullptr) return "lookup(" + FormatRoute(route.lookup->entries.route) + ")";
     if (route.kind == kAll) return "all";
     if (route.kind != kKeys) return route.kind == kAny ? "any" : "0";
     std::set<uint32_t> partitions;

@@ -328,6 +328,14 @@ StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Remote& remot
   for (ExpressionList& key : remote.route.keys) {
     for (Expression& value : key) TL_RETURN_IF_ERROR(ResolveExpression(value, &usage.outer));
   }
+  if (remote.route.lookup != nullptr) {
+    auto lookup = std::make_shared<plan::PartitionLookup>(*remote.route.lookup);
+    SlotSet shard_key;
+    for (const Expression& column : lookup->shard_key) CollectSlots(column, &shard_key);
+    TL_ASSIGN_OR_RETURN(const Usage lookup_usage, ResolveOperation(lookup->entries, shard_key));
+    AddAll(Subtract(lookup_usage.outer, {lookup->max_entry_count}), &usage.outer);
+    remote.route.lookup = std::move(lookup);
+  }
   std::erase_if(remote.bindings, [&](const plan::Computation& binding) {
     return usage.outer.erase(binding.slot) == 0;
   });

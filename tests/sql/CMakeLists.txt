@@ -17,9 +17,10 @@ file(GLOB plan_scripts CONFIGURE_DEPENDS plans/*.test)
 add_test(NAME sql_plans COMMAND sqllogictest ${plan_scripts})
 
 # Random queries must have the same answers with one partition and with seven.
-foreach(seed 1 2 3)
+set(options_4 --lookups)
+foreach(seed 1 2 3 4)
   add_test(NAME sql_random_${seed}
-           COMMAND sh -c "python3 ${CMAKE_CURRENT_SOURCE_DIR}/generate_queries.py --seed ${seed} --intersect > $1 &&
+           COMMAND sh -c "python3 ${CMAKE_CURRENT_SOURCE_DIR}/generate_queries.py --seed ${seed} --intersect ${options_${seed}} > $1 &&
                           $0 --partitions 1 --update $1 && $0 --partitions 7 $1 &&
                           $0 --partitions 7 --spill-threshold 200 $1"
                    $<TARGET_FILE:sqllogictest> random_${seed}.test)

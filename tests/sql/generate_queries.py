@@ -62,6 +62,16 @@ class Generator:
             f"INSERT INTO {name} VALUES {', '.join(rows.values())}",
         ]
 
+    def make_distribution_change(self, name: str) -> str:
+        """Adds lookup indexes, through foreign keys without a parent, or removes the shard key."""
+        if self.is_chosen(0.3):
+            return f"ALTER TABLE {name} UNSHARDED"
+        keys = [
+            f"ADD FOREIGN KEY ({column}) REFERENCES missing (id)"
+            for column in self.random.sample(COLUMNS, 3)
+        ]
+        return f"ALTER TABLE {name} {', '.join(keys)}"
+
     def make_column(self, aliases: list[str]) -> str:
         return f"{self.random.choice(aliases)}.{self.random.choices(COLUMNS, [4, 2, 1, 1])[0]}"
 
@@ -207,11 +217,18 @@ def main() -> None:
         action="store_true",
         help="also use INTERSECT and EXCEPT, for which MySQL 9.6 gives some wrong answers",
     )
+    parser.add_argument(
+        "--lookups", action="store_true", help="also use lookup indexes and unsharded tables"
+    )
     options = parser.parse_args()
     extra_operations = ["INTERSECT", "EXCEPT"] if options.intersect else []
     generator = Generator(options.seed, ["UNION", "UNION ALL", *extra_operations])
     for number in range(TABLE_COUNT):
-        for statement in generator.make_table(f"t{number}"):
+        statements = generator.make_table(f"t{number}")
+        if options.lookups and "REFERENCE" not in statements[0]:
+            change = generator.make_distribution_change(f"t{number}")
+            statements += ["SET foreign_key_checks = 0", change]
+        for statement in statements:
             print(f"statement ok\n{statement}\n")
     for _ in range(options.queries):
         is_write = generator.is_chosen(0.1)

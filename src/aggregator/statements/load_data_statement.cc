@@ -27,7 +27,7 @@ constexpr Duration kElectionTimeout = std::chrono::seconds(10);
 // A batch is one parallel write to all partitions. It gives each of them a few hundred rows.
 size_t ChooseBatchSize(const catalog::Table& table, uint32_t partition_count) {
   constexpr size_t kSizePerPartition = size_t{32} << 10;
-  if (table.is_reference) return kSizePerPartition;
+  if (!table.IsSharded()) return kSizePerPartition;
   const size_t size =
       std::min(kSizePerPartition * partition_count, GetMemoryBudget() / kBatchesPerMemoryBudget);
   return std::clamp(size, 32 * kSizePerPartition, 128 * kSizePerPartition);

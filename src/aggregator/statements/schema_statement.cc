@@ -73,8 +73,8 @@ class SchemaAuthorizer {
   static bool ChangesOnlyIndexes(const sql::AlterTable& command) {
     const sql::TableOptions& options = command.options;
     return command.added.foreign_keys.empty() && command.added.checks.empty() &&
-           command.shard_key.empty() && !options.is_unsharded && !options.ttl && !options.auto_increment &&
-           !options.comment && options.text.character_set.empty() &&
+           command.shard_key.empty() && !options.is_unsharded && !options.ttl &&
+           !options.auto_increment && !options.comment && options.text.character_set.empty() &&
            options.text.collation.empty() &&
            std::ranges::count(command.added.indexes, sql::IndexDefinition::Kind::kPrimary,
                               &sql::IndexDefinition::kind) == 0 &&

@@ -12,6 +12,7 @@
 #include "ddl/backup/log_archive.h"
 #include "ddl/backup/restore_point.h"
 #include "ddl/backup/restore_report.h"
+#include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/load/bulk_load.h"
@@ -47,6 +48,7 @@ void ReplaceRowKey(Table& table, ChangeBuilder& builder) {
   RemoveHiddenParts(table);
   ChoosePrimaryIndex(table, builder);
   NormalizeIndexes(table);
+  AddLookupIndexes(nullptr, table, builder);
 }
 
 class Restorer {

@@ -9,6 +9,7 @@
 #include "base/errors_binlog.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
+#include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/publication.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
@@ -101,6 +102,7 @@ class Alteration {
       return MakeError(errors::kInvalidArgument, "ALTER TABLE has more than {} clauses",
                        kMaxClauseCount);
     }
+    RemoveLookupIndexes(table_);
     TL_RETURN_IF_ERROR(ApplyOptions());
     // As in MySQL, one statement can drop a constraint together with its column in either order.
     for (const bool is_column_pass : {false, true}) {
@@ -116,6 +118,7 @@ class Alteration {
     TL_RETURN_IF_ERROR(UpdateColumnNames());
     TL_RETURN_IF_ERROR(SetTtl(statement_.options, table_));
     TL_RETURN_IF_ERROR(ChangeShardKey());
+    ReleaseLookupIndexes(old_, table_);
     TL_RETURN_IF_ERROR(AddNewConstraints());
     TL_RETURN_IF_ERROR(PlanColumnData());
     if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
@@ -123,7 +126,9 @@ class Alteration {
     NormalizeIndexes(table_);
     KeepUniqueKeyOrder();
     TL_RETURN_IF_ERROR(ValidateDefinitions());
+    RequestLookupIndexes();
     if (drops_key_column_) {
+      AddLookupIndexes(nullptr, table_, builder_);
       PlanReplacement(
           transition_,
           MakeUnsupportedError("dropping a primary key column of a table that has rows"), builder_);
@@ -135,10 +140,21 @@ class Alteration {
         index.id = builder_.AllocateId();
       }
     }
+    AddLookupIndexes(&old_, table_, builder_);
     return PlanTransition(transition_, builder_);
   }
 
  private:
+  // A foreign key of an earlier release gets none, or any ALTER TABLE would have to read all rows.
+  void RequestLookupIndexes() {
+    for (const ForeignKey& key : table_.foreign_keys) {
+      const auto old_key = std::ranges::find(old_.foreign_keys, key.name, &ForeignKey::name);
+      if (transition_.added_foreign_keys.contains(key.name) || old_.HasRoutedIndex(*old_key)) {
+        RequestLookupIndex(key, builder_.catalog(), table_);
+      }
+    }
+  }
+
   // Writes test the unique keys without nullable columns first. As in MySQL, keys that join one
   // such class keep the order that their old classes gave them.
   void KeepUniqueKeyOrder() {

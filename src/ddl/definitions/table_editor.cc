@@ -211,6 +211,10 @@ void ReplaceColumns(std::vector<Column> columns, Table& table) {
   };
   for (Index& index : table.indexes) {
     std::ranges::for_each(index.columns, update, &IndexColumn::position);
+    if (std::ranges::count(std::span(index.columns).first(index.lookup_part_count), kRemoved,
+                           &IndexColumn::position) != 0) {
+      index.lookup_part_count = 0;
+    }
     std::erase_if(index.columns, [](const IndexColumn& part) { return part.position == kRemoved; });
   }
   std::erase_if(table.indexes, [](const Index& index) { return index.columns.empty(); });
@@ -228,10 +232,12 @@ Status ValidateNewIndexName(std::string_view name, const Table& table) {
   return MakeError(errors::kDuplicateIndex, "Duplicate key name '{}'", name);
 }
 
-Status SetShardKey(const std::vector<std::string>& names, const sql::TableOptions& options, Table& table) {
+Status SetShardKey(const std::vector<std::string>& names, const sql::TableOptions& options,
+                   Table& table) {
   if (names.empty() && !options.is_unsharded) return OkStatus();
   if (table.is_reference) {
-    return MakeError(errors::kInvalidArgument, "A reference table cannot {}", names.empty() ? "be UNSHARDED" : "have a SHARD KEY");
+    return MakeError(errors::kInvalidArgument, "A reference table cannot {}",
+                     names.empty() ? "be UNSHARDED" : "have a SHARD KEY");
   }
   if (options.is_unsharded && !names.empty()) {
     return MakeError(errors::kInvalidArgument, "An UNSHARDED table cannot have a SHARD KEY");
@@ -302,6 +308,7 @@ void ChoosePrimaryIndex(Table& table, ChangeBuilder& builder) {
   if (!table.HasHiddenKey() && !table.ContainsShardKey(table.indexes[0])) {
     Index uniqueness_index = table.indexes[0];
     uniqueness_index.id = builder.AllocateId();
+    uniqueness_index.lookup_part_count = 0;
     uniqueness_index.is_global = uniqueness_index.is_hidden = true;
     table.indexes.push_back(std::move(uniqueness_index));
   }
@@ -333,18 +340,14 @@ void NormalizeIndexes(Table& table) {
       }
     }
     const bool stores_rows = &index == &table.indexes.front();
-    index.is_global = !stores_rows && table.IsSharded() && (index.is_global || table.RequiresGlobalIndex(index));
+    index.is_global =
+        !stores_rows && table.IsSharded() && (index.is_global || table.RequiresGlobalIndex(index));
   }
 }
 
 bool HasIndexOn(const Table& table, std::span<const uint32_t> columns) {
-  return std::ranges::any_of(table.indexes, [&](const Index& index) {
-    return index.columns.size() >= columns.size() &&
-           std::equal(columns.begin(), columns.end(), index.columns.begin(),
-                      [](uint32_t position, const IndexColumn& part) {
-                        return part.position == position && part.prefix_length == 0;
-                      });
-  });
+  return std::ranges::any_of(table.indexes,
+                             [&](const Index& index) { return index.StartsWith(columns); });
 }
 
 bool IsDefaultChecked(const Table& table, const Column& column) {

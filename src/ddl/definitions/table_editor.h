@@ -30,7 +30,8 @@ void ReplaceColumns(std::vector<catalog::Column> columns, catalog::Table& table)
 Status ValidateNewIndexName(std::string_view name, const catalog::Table& table);
 
 // These do nothing if the statement lacks the clause.
-Status SetShardKey(const std::vector<std::string>& names, const sql::TableOptions& options, catalog::Table& table);
+Status SetShardKey(const std::vector<std::string>& names, const sql::TableOptions& options,
+                   catalog::Table& table);
 Status SetTtl(const sql::TableOptions& options, catalog::Table& table);
 
 // Adds the indexes and constraints of `elements`, but not its columns. A primary key becomes a

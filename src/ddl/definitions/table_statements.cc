@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 
@@ -60,6 +61,10 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
   }
   ChoosePrimaryIndex(table, builder);
   NormalizeIndexes(table);
+  for (const catalog::ForeignKey& key : table.foreign_keys) {
+    RequestLookupIndex(key, builder.catalog(), table);
+  }
+  AddLookupIndexes(nullptr, table, builder);
   return table;
 }
 
@@ -68,6 +73,8 @@ StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableNam
   TL_ASSIGN_OR_RETURN(const TablePointer source, builder.LockExistingTable(source_name));
   Table table = *source;
   table.foreign_keys.clear();
+  RemoveLookupIndexes(table);
+  for (catalog::Index& index : table.indexes) index.lookup_part_count = 0;
   for (catalog::Column& column : table.columns) {
     column.type.collation = GetCurrentVersion(column.type.collation);
   }

@@ -128,8 +128,10 @@ class TableValidator {
                        "Specified key was too long; max key length is {} bytes", kMaxKeySize);
     }
     if (index.is_declared_local && index.is_global) {
-      return MakeError(errors::kInvalidArgument,
-                       "The unique key '{}' cannot be LOCAL, because it lacks a column of the shard key", index.name);
+      return MakeError(
+          errors::kInvalidArgument,
+          "The unique key '{}' cannot be LOCAL, because it lacks a column of the shard key",
+          index.name);
     }
     if (!index.has_duplicates) return OkStatus();
     return MakeError(errors::kDuplicateEntry,

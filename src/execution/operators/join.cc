@@ -1,12 +1,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
+#include "execution/operators/partition_lookup.h"
 #include "execution/operators/remote_call.h"
 #include "execution/row_buffer.h"
 
@@ -56,6 +58,7 @@ class BatchedJoinOperator : public Operator {
         remote_(std::get<plan::Remote>(node.right->operation)),
         call_(MakeBatchFragment(remote_), builder) {
     builder.CountCall(/*is_repeated=*/true);
+    if (remote_.route.lookup != nullptr) partition_finder_.emplace(*remote_.route.lookup, builder);
     // Below a limit, an unused lookup in all partitions costs more than a further call.
     const auto* left = std::get_if<plan::Remote>(&node.left->operation);
     if (left != nullptr && left->pagination && remote_.route.kind == plan::Route::Kind::kAll) {
@@ -107,7 +110,7 @@ class BatchedJoinOperator : public Operator {
     // Ends with the same left row in the slots, as the left side expects.
     Status AddLeftRow() {
       TL_ASSIGN_OR_RETURN(const size_t lookup, FindOrAddLookup());
-      if (arguments_.empty()) return JoinLeftRow(lookup);
+      if (IsBatchEmpty()) return JoinLeftRow(lookup);
       left_lookups_.push_back(lookup);
       TL_RETURN_IF_ERROR(left_rows_.SaveRow());
       if (join_.node_.repeats_until_matched) return OkStatus();
@@ -117,7 +120,7 @@ class BatchedJoinOperator : public Operator {
     }
 
     Status JoinBatch() {
-      if (arguments_.empty()) return OkStatus();
+      if (IsBatchEmpty()) return OkStatus();
       TL_RETURN_IF_ERROR(FetchRightRows());
       return JoinFetchedRows();
     }
@@ -128,6 +131,8 @@ class BatchedJoinOperator : public Operator {
     bool HasRowForEachLookup() const { return right_rows_.size() == chains_.size(); }
 
     Status FetchRightRows() {
+      if (partition_searches_) TL_RETURN_IF_ERROR(RouteLookups(*partition_searches_));
+      partition_searches_.reset();
       TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
       TL_ASSIGN_OR_RETURN(const CallResultPointer result,
                           join_.call_.Start(frame_, MakeTargets(arguments_), /*is_last=*/false));
@@ -173,16 +178,39 @@ class BatchedJoinOperator : public Operator {
         input_size_ += inputs_.size() + kHashEntrySize;
       }
       const size_t lookup = chains_.AddChain();
+      if (join_.partition_finder_) {
+        if (!partition_searches_) partition_searches_.emplace(*join_.partition_finder_, frame_);
+        TL_RETURN_IF_ERROR(partition_searches_->AddSearch());
+        unrouted_lookups_.emplace_back(lookup, inputs_);
+        argument_size_ += (1 + inputs_.size()) * frame_.partition_count();
+        return lookup;
+      }
       Targets targets;
       TL_RETURN_IF_ERROR(FindTargets(join_.remote_.route, frame_, &targets));
-      for (const access::Target& target : targets) {
-        ByteWriter writer(&arguments_[target.partition]);
-        writer.WriteVarint(lookup);
-        writer.WriteRaw(inputs_);
-      }
+      AddArguments(lookup, inputs_, targets);
       argument_size_ += (1 + inputs_.size()) * targets.size();
       return lookup;
     }
+
+    Status RouteLookups(PartitionFinder::Batch& searches) {
+      TL_RETURN_IF_ERROR(searches.RunSearches());
+      for (size_t i = 0; i < unrouted_lookups_.size(); ++i) {
+        const auto& [lookup, inputs] = unrouted_lookups_[i];
+        AddArguments(lookup, inputs, searches.GetTargets(i));
+      }
+      unrouted_lookups_.clear();
+      return OkStatus();
+    }
+
+    void AddArguments(size_t lookup, std::string_view inputs, const Targets& targets) {
+      for (const access::Target& target : targets) {
+        ByteWriter writer(&arguments_[target.partition]);
+        writer.WriteVarint(lookup);
+        writer.WriteRaw(inputs);
+      }
+    }
+
+    bool IsBatchEmpty() const { return arguments_.empty() && unrouted_lookups_.empty(); }
 
     Status JoinLeftRow(size_t lookup) {
       const auto run_right = [&](RowConsumer visit) {
@@ -201,7 +229,10 @@ class BatchedJoinOperator : public Operator {
     RowBuffer left_rows_;
     std::vector<size_t> left_lookups_;
     PartitionArguments arguments_;
-    size_t argument_size_ = 0;
+    size_t argument_size_ = 0;  // An upper bound.
+    // With Route::lookup: the searches, and the chain and the inputs of each.
+    std::optional<PartitionFinder::Batch> partition_searches_;
+    std::vector<std::pair<size_t, std::string>> unrouted_lookups_;
     // The results, by the encoded inputs.
     absl::flat_hash_map<std::string, size_t> lookups_;
     size_t input_size_ = 0;
@@ -211,16 +242,11 @@ class BatchedJoinOperator : public Operator {
     std::string inputs_;
   };
 
-  static Fragment MakeBatchFragment(const plan::Remote& remote) {
-    Fragment fragment = MakeSelectFragment(remote);
-    fragment.action = Fragment::Action::kSelectBatch;
-    return fragment;
-  }
-
   OperatorPointer left_;
   plan::Join node_;
   const plan::Remote& remote_;  // Owned by `node_`.
   FragmentCall call_;
+  std::optional<PartitionFinder> partition_finder_;
   // Batches start small, so that a LIMIT above the join does not pay for unused lookups.
   size_t first_batch_size_ = 64;
   size_t batch_growth_factor_ = 4;

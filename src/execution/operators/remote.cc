@@ -13,7 +13,7 @@ class RemoteOperator : public Operator {
  public:
   RemoteOperator(const plan::Remote& node, OperatorBuilder& builder)
       : node_(node), call_(node_, MakeSelectFragment(node), builder) {
-    builder.CountCall(/*is_repeated=*/node.pagination.has_value());
+    builder.CountCall(/*is_repeated=*/node.pagination || node.route.lookup != nullptr);
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {

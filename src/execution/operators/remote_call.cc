@@ -5,6 +5,7 @@
 #include <string>
 
 #include "execution/operators/key_intervals.h"
+#include "execution/operators/partition_lookup.h"
 #include "execution/own_rows.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"
@@ -20,7 +21,15 @@ DataType GetComplementaryKeyType(DataType type) {
   return type;
 }
 
-// Returns false if the keys do not restrict the partitions.
+}  // namespace
+
+void RemoveDuplicateTargets(Targets* targets) {
+  if (targets->size() < 2) return;
+  std::ranges::sort(*targets, {}, &access::Target::partition);
+  targets->erase(std::ranges::unique(*targets, {}, &access::Target::partition).begin(),
+                 targets->end());
+}
+
 StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* targets) {
   std::string shard_key;
   Value value;
@@ -31,7 +40,7 @@ StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* target
       TL_ASSIGN_OR_RETURN(const KeyMatch match,
                           EvaluateKeyValue(key[i], route.key_types[i], frame, &value));
       if (match == KeyMatch::kUnusable) {
-        if (route.keys.size() > 1) return false;
+        if (route.keys.size() > 1 || route.can_fan_out) return false;
         // The fragment of a single key may compute the final result, so it cannot fan out.
         return MakeUnsupportedError(fmt::format(
             "comparing a shard key of type {} with a value that does not identify one key",
@@ -53,11 +62,7 @@ StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* target
       targets->push_back({GetPartitionOfHash(HashShardKey(shard_key), frame.partition_count())});
     }
   }
-  if (targets->size() > 1) {
-    std::ranges::sort(*targets, {}, &access::Target::partition);
-    targets->erase(std::ranges::unique(*targets, {}, &access::Target::partition).begin(),
-                   targets->end());
-  }
+  RemoveDuplicateTargets(targets);
   return true;
 }
 
@@ -68,8 +73,6 @@ const Targets& GetAllTargets(uint32_t partition_count) {
   for (PartitionId id = targets.size(); id < partition_count; ++id) targets.push_back({id});
   return targets;
 }
-
-}  // namespace
 
 Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets) {
   using Kind = plan::Route::Kind;
@@ -93,6 +96,12 @@ Fragment MakeSelectFragment(const plan::Remote& remote) {
           .is_short = remote.is_short,
           .spans_partitions = remote.route.SpansPartitions(),
           .locks_all_copies = remote.route.locks_all_copies};
+}
+
+Fragment MakeBatchFragment(const plan::Remote& remote) {
+  Fragment fragment = MakeSelectFragment(remote);
+  fragment.action = Fragment::Action::kSelectBatch;
+  return fragment;
 }
 
 std::optional<uint64_t> ReadRecordHeader(ByteReader& reader, Frame& frame) {
@@ -169,10 +178,15 @@ StatusOr<CallResultPointer> FragmentCall::CallAllCopies(Frame& frame, std::strin
 RoutedCall::RoutedCall(const plan::Remote& remote, Fragment fragment,
                        const OperatorBuilder& builder)
     : remote_(remote), call_(fragment, builder), interval_router_(IntervalRouter::Create(remote)) {
+  if (remote.route.lookup != nullptr) {
+    partition_finder_ = std::make_unique<PartitionFinder>(*remote.route.lookup, builder);
+  }
   if (interval_router_ == nullptr) return;
   fragment.root = interval_router_->fragment();
   interval_call_.emplace(std::move(fragment), builder);
 }
+
+RoutedCall::~RoutedCall() = default;
 
 StatusOr<CallResultPointer> RoutedCall::Start(Frame& frame, bool is_last) const {
   TL_RETURN_IF_ERROR(frame.Compute(remote_.bindings));
@@ -181,6 +195,12 @@ StatusOr<CallResultPointer> RoutedCall::Start(Frame& frame, bool is_last) const 
     std::string arguments;
     TL_ASSIGN_OR_RETURN(const bool is_routed, interval_router_->Route(frame, &targets, &arguments));
     if (is_routed) return interval_call_->Start(frame, targets, is_last);
+  }
+  if (partition_finder_ != nullptr) {
+    PartitionFinder::Batch batch(*partition_finder_, frame);
+    TL_RETURN_IF_ERROR(batch.AddSearch());
+    TL_RETURN_IF_ERROR(batch.RunSearches());
+    return call_.Start(frame, batch.GetTargets(0), is_last);
   }
   if (remote_.route.kind == plan::Route::Kind::kAll) {
     return call_.Start(frame, GetAllTargets(frame.partition_count()), is_last);

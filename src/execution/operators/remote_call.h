@@ -16,11 +16,24 @@
 
 namespace twinleaf::execution {
 
-// Returns the distinct targets of `route`, at least one. The bindings must have been computed.
+class PartitionFinder;
+
+const Targets& GetAllTargets(uint32_t partition_count);
+// Also sorts them.
+void RemoveDuplicateTargets(Targets* targets);
+
+// Gives the distinct partitions of the keys of `route` that a row can have. Returns false if the
+// keys do not restrict the partitions.
+StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* targets);
+
+// Ignores Route::lookup. Returns the distinct targets of `route`, at least one. The bindings must
+// have been computed.
 Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets);
 
 // Returns a Fragment that returns the rows of `remote`.
 Fragment MakeSelectFragment(const plan::Remote& remote);
+// The same for a batch of input rows.
+Fragment MakeBatchFragment(const plan::Remote& remote);
 
 // Reads the header of the next output record of a fragment. For a row, returns the index of its
 // input row, and the values follow. Otherwise adds the record's warnings or read rows to the
@@ -55,6 +68,7 @@ class RoutedCall {
  public:
   // `fragment` has the root of `remote`, which must outlive this object.
   RoutedCall(const plan::Remote& remote, Fragment fragment, const OperatorBuilder& builder);
+  ~RoutedCall();
 
   // Finds the targets and calls them. See CallChannel::Call() for `is_last`.
   StatusOr<CallResultPointer> Start(Frame& frame, bool is_last) const;
@@ -65,6 +79,7 @@ class RoutedCall {
   // Both are set, or neither.
   std::unique_ptr<IntervalRouter> interval_router_;
   std::optional<FragmentCall> interval_call_;
+  std::unique_ptr<PartitionFinder> partition_finder_;  // For Route::lookup.
 };
 
 }  // namespace twinleaf::execution

@@ -26,7 +26,7 @@ class LeafModifyBody : public StatementBody {
       : remote_(remote),
         call_(remote_, MakeFragment(node, remote), builder),
         is_ignore_(node.is_ignore) {
-    builder.CountCall(/*is_repeated=*/false);
+    builder.CountCall(/*is_repeated=*/remote.route.lookup != nullptr);
   }
 
   StatusOr<StatementResult> Run(Frame& frame, ResultSink* /*sink*/) const override {

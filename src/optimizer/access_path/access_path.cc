@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <span>
 #include <tuple>
 
 #include "optimizer/access_path/key_ranges.h"
@@ -45,26 +46,32 @@ plan::Slots GetKeySlots(const Source& source, uint32_t position) {
   return slots;
 }
 
-plan::Route FindKeyRoute(const Source& source, const plan::Slots& key,
-                         const ExpressionList& conjuncts) {
+// `key` has the leading columns of the index of `ranges`.
+plan::Route RouteRanges(const Source& source, const plan::Slots& key,
+                        const std::vector<plan::IndexRange>& ranges) {
   plan::Route route;
   for (const Slot slot : key) {
     route.key_types.push_back(source.table->columns[slot - source.first_slot].type);
   }
-  for (const plan::IndexRange& range :
-       FindKeyRanges(key, conjuncts, source.slots, kUnroutableProperties)) {
+  for (const plan::IndexRange& range : ranges) {
     if (range.prefix.size() < key.size()) {
       route.keys.clear();
       break;
     }
     ExpressionList values;
-    for (const plan::KeyValue& part : range.prefix) values.push_back(part.value);
+    for (size_t i = 0; i < key.size(); ++i) values.push_back(range.prefix[i].value);
     if (route.keys.empty() || !std::ranges::equal(values, route.keys.back(), IsSameValue)) {
       route.keys.push_back(std::move(values));
     }
   }
   if (!route.keys.empty()) route.kind = plan::Route::Kind::kKeys;
   return route;
+}
+
+plan::Route FindKeyRoute(const Source& source, const plan::Slots& key,
+                         const ExpressionList& conjuncts) {
+  return RouteRanges(source, key,
+                     FindKeyRanges(key, conjuncts, source.slots, kUnroutableProperties));
 }
 
 // Returns whether `route` selects some values of a shard key.
@@ -377,6 +384,30 @@ plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts) {
   return FindKeyRoute(source, key, conjuncts);
 }
 
+std::optional<AccessPath> FindLookupPath(const Source& source, uint32_t position,
+                                         const ExpressionList& conjuncts) {
+  const catalog::Table& table = *source.table;
+  const catalog::Index* lookup = table.FindLookupIndex(table.indexes[position]);
+  if (lookup == nullptr) return std::nullopt;
+  AccessPath path{.index = static_cast<uint32_t>(lookup - table.indexes.data())};
+  path.ranges = FindIndexRanges(source, path.index, conjuncts, kUnroutableProperties);
+  plan::Slots key = GetKeySlots(source, path.index);
+  key.resize(lookup->routing_part_count);
+  path.route = RouteRanges(source, key, path.ranges);
+  if (path.route.keys.empty()) return std::nullopt;
+  path.route.can_fan_out = true;
+  for (const plan::IndexRange& range : path.ranges) {
+    // Entries with NULL are in all partitions.
+    if (std::ranges::any_of(std::span(range.prefix).first(key.size()),
+                            &plan::KeyValue::matches_null)) {
+      return std::nullopt;
+    }
+    path.row_count += EstimateRangeRows(range, table, path.index, kTableRowCount);
+  }
+  path.cost = path.row_count * kGlobalIndexFactor;
+  return path;
+}
+
 AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjuncts,
                             const OrderRequest& order) {
   const plan::Route route = FindRoute(source, conjuncts);
@@ -385,10 +416,14 @@ AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjunct
     if (position == 0) continue;
     if (!source.table->indexes[position].is_global) {
       paths.push_back(EvaluateLocalIndex(source, position, route, conjuncts, order));
-    } else if (auto path = EvaluateGlobalIndex(source, position, conjuncts, order);
-               path && (route.keys.empty() || !path->route.keys.empty())) {
-      paths.push_back(*std::move(path));
+      continue;
     }
+    std::optional<AccessPath> path = EvaluateGlobalIndex(source, position, conjuncts, order);
+    if (route.keys.empty() && (!path || (path->route.keys.empty() && !path->is_ordered))) {
+      if (auto lookup = FindLookupPath(source, position, conjuncts)) path = std::move(lookup);
+    }
+    if (path && (route.keys.empty() || !path->route.keys.empty()))
+      paths.push_back(*std::move(path));
   }
   const AccessPath& cheapest = *std::ranges::min_element(paths, {}, &AccessPath::cost);
   const bool prefers_order = order.has_limit && !order.keys.empty() && !order.locks_ranges;

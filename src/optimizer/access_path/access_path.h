@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_OPTIMIZER_ACCESS_PATH_ACCESS_PATH_H_
 #define TWINLEAF_OPTIMIZER_ACCESS_PATH_ACCESS_PATH_H_
 
+#include <optional>
 #include <vector>
 
 #include "optimizer/logical_names.h"
@@ -44,6 +45,11 @@ double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_s
 plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts);
 AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjuncts,
                             const OrderRequest& order);
+
+// Returns a search of the lookup index of index `position`, if there is one and `conjuncts` route
+// it.
+std::optional<AccessPath> FindLookupPath(const Source& source, uint32_t position,
+                                         const ExpressionList& conjuncts);
 
 // Returns the slots of the leading key columns of index `position` that it holds in full.
 plan::Slots GetOrderedKeySlots(const Source& source, uint32_t position);

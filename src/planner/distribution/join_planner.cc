@@ -158,6 +158,8 @@ StatusOr<std::optional<Stream>> JoinPlanner::JoinInPartition(Stream left, Stream
       !right.IsReplicated()) {
     // Each partition joins its own rows of `right` with its copy of `left`.
     left.route = right.route;
+    // The ranges of a lookup can read `left`.
+    if (!is_hashed) left.route.lookup = nullptr;
     left.partition_key = right.partition_key;
     if (right.route.kind == plan::Route::Kind::kFirst) right.route = {plan::Route::Kind::kAny};
   }

@@ -17,6 +17,8 @@ using expression::kVolatile;
 
 // The rows that an ordered scan is taken to return before a limit above it is reached.
 constexpr double kRowCountBeforeLimit = 1e3;
+// The rows of more values than this are in most partitions.
+constexpr size_t kMaxLookupKeyCount = 256;
 
 // Returns the slots of the columns that locate a row: its primary key and its shard key.
 SlotSet GetLocatorSlots(const Source& source) {
@@ -101,10 +103,54 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
     TL_RETURN_IF_ERROR(FetchRows(source, conjuncts, unique_key, stream));
     return stream;
   }
+  if (stream.route.kind == plan::Route::Kind::kAll) {
+    stream.route.lookup = PlanPartitionLookup(source, scan, filters);
+  }
   scan.columns = ListColumns(source, source.slots);
   scan.filter = expression::MakeConjunction(std::move(filters));
   stream.node = MakeNode(std::move(scan));
   return stream;
+}
+
+std::shared_ptr<const plan::PartitionLookup> TablePlanner::PlanPartitionLookup(
+    const Source& source, const plan::Scan& scan, const ExpressionList& filters) {
+  // The locks of the entries keep rows out of the other partitions. They must block no writer that
+  // the locks of `scan` would admit.
+  if (scan.lock && (!scan.lock->is_acquired || scan.stops_early ||
+                    scan.lock->wait == plan::RowLock::Wait::kSkipLocked)) {
+    return nullptr;
+  }
+  const catalog::Table& table = *source.table;
+  std::optional<optimizer::AccessPath> path =
+      optimizer::FindLookupPath(source, scan.index, filters);
+  for (const uint32_t position : source.usable_indexes) {
+    if (!path && !scan.lock) path = optimizer::FindLookupPath(source, position, filters);
+  }
+  if (!path || path->route.keys.size() > kMaxLookupKeyCount) return nullptr;
+  if (scan.lock && (!scan.alternatives.empty() || table.indexes[path->index].columns.size() !=
+                                                      table.indexes[scan.index].columns.size())) {
+    return nullptr;
+  }
+
+  SlotTable& slots = statement_.slots;
+  auto lookup = std::make_shared<plan::PartitionLookup>();
+  plan::Scan entries{source.table, path->index, std::move(path->ranges)};
+  entries.lock = scan.lock;
+  entries.stops_early = true;
+  for (const uint32_t position : table.shard_key) {
+    const Slot slot =
+        slots.Add(table.columns[position].type, "entry." + table.columns[position].name);
+    entries.columns.push_back({position, slot});
+    lookup->shard_key.push_back(slots.MakeReference(slot));
+  }
+  lookup->max_entry_count = slots.Add(DataType::BigInt(true), "max entry count");
+  const plan::RowLimit limit{slots.MakeReference(lookup->max_entry_count)};
+  lookup->entries = {
+      .fragment =
+          MakeNode(plan::EachPartition{MakeNode(plan::Limit{MakeNode(std::move(entries)), limit})}),
+      .route = std::move(path->route),
+      .is_short = true};
+  return lookup;
 }
 
 StatusOr<ExpressionList> TablePlanner::PinRow(const Source& source, bool is_nullable,

@@ -35,6 +35,12 @@ class TablePlanner {
   bool locks_whole_table() const { return locks_whole_table_; }
 
  private:
+  // Returns a lookup of the partitions in which `scan`, of a local index, finds rows that pass
+  // `filters`, or null.
+  std::shared_ptr<const plan::PartitionLookup> PlanPartitionLookup(const Source& source,
+                                                                   const plan::Scan& scan,
+                                                                   const ExpressionList& filters);
+
   // Joins `rows`, which have the keys of rows of the table `source`, with those rows.
   // Unless `unique_key` is empty, `rows` are unlocked entries of the index with those columns.
   Status FetchRows(const Source& source, const ExpressionList& conjuncts, const SlotSet& unique_key,

@@ -94,7 +94,8 @@ CheckDefinition ReadCheck(TokenStream& tokens, std::string name) {
 
 bool IsConstraint(const TokenStream& tokens) {
   return tokens.IsAny({"CONSTRAINT", "PRIMARY", "UNIQUE", "KEY", "INDEX", "FOREIGN", "CHECK",
-                       "FULLTEXT", "SPATIAL", "GLOBAL UNIQUE", "GLOBAL KEY", "GLOBAL INDEX", "LOCAL UNIQUE", "LOCAL KEY", "LOCAL INDEX"});
+                       "FULLTEXT", "SPATIAL", "GLOBAL UNIQUE", "GLOBAL KEY", "GLOBAL INDEX",
+                       "LOCAL UNIQUE", "LOCAL KEY", "LOCAL INDEX"});
 }
 
 void ReadConstraint(TokenStream& tokens, TableElements& elements) {

@@ -20,6 +20,14 @@ class IndexApplication final : public Application {
     if (DrawNumber(5) == 0)
       return {fmt::format("CREATE REFERENCE TABLE items ({}, KEY vendor (vendor))", kColumns)};
     global_keyword_ = "GLOBAL";
+    if (DrawNumber(2) == 0) {
+      // The foreign key gives the index a lookup index.
+      return {"CREATE TABLE categories (id INT PRIMARY KEY)",
+              "INSERT INTO categories VALUES (0), (1), (2), (3), (4), (5), (6), (7)",
+              fmt::format("CREATE TABLE items ({}, KEY vendor (vendor), FOREIGN KEY (category) "
+                          "REFERENCES categories (id)) {}",
+                          kColumns, DrawText({"", "SHARD KEY (tenant)", "UNSHARDED"}))};
+    }
     return {fmt::format("CREATE TABLE items ({}, GLOBAL KEY vendor (vendor){})", kColumns,
                         DrawText({"", ", SHARD KEY (tenant)"}))};
   }

@@ -14,10 +14,12 @@ class LockingApplication final : public Application {
 
   std::vector<std::string> DrawSchema() override {
     return {
+        "CREATE TABLE rooms (id INT PRIMARY KEY)",
+        "INSERT INTO rooms VALUES (0), (1), (2)",
         fmt::format(
             "CREATE TABLE bookings (id INT AUTO_INCREMENT PRIMARY KEY, room INT NOT NULL{})",
-            DrawText(
-                {"", ", KEY (room)", ", GLOBAL KEY (room)", ", KEY (room), SHARD KEY (room)"})),
+            DrawText({"", ", KEY (room)", ", GLOBAL KEY (room)", ", KEY (room), SHARD KEY (room)",
+                      ", FOREIGN KEY (room) REFERENCES rooms (id)"})),
         fmt::format("CREATE TABLE tokens (id INT PRIMARY KEY, code INT, use_count INT{})",
                     DrawText({"", ", KEY (code)", ", GLOBAL KEY (code)", ", UNIQUE KEY (code)"})),
         "CREATE TABLE doctors (id INT PRIMARY KEY, is_on_call INT)",

@@ -1,0 +1,113 @@
+// Lookup indexes under locks, faults, loads and restores. tests/sql/plans has their calls.
+
+#include <fmt/format.h>
+
+#include <string>
+
+#include "tests/simulation/aggregator/cluster_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::StartsWith;
+
+class LookupIndexTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    StartSqlCluster({.leaf_count = 4, .partition_count = 8});
+    Execute(
+        "CREATE VIEW numbers AS WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r "
+        "WHERE n < 49) SELECT n FROM r");
+    Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
+    Execute("INSERT INTO parent SELECT n FROM numbers");
+    Execute(
+        "CREATE TABLE child (id INT PRIMARY KEY, parent_id INT, amount INT, "
+        "FOREIGN KEY (parent_id) REFERENCES parent (id))");
+  }
+
+  void ExpectLookupsFindAllRows() {
+    EXPECT_THAT(Query("EXPLAIN SELECT * FROM child WHERE parent_id = 1"), HasSubstr("lookup("));
+    std::string counts;
+    for (int id = 0; id < 50; ++id) {
+      counts += Query(fmt::format("SELECT COUNT(*) FROM child WHERE parent_id = {}", id)) + ";";
+    }
+    EXPECT_EQ(counts, Query("SELECT COUNT(*) FROM child WHERE parent_id + 0 IS NOT NULL "
+                            "GROUP BY parent_id ORDER BY parent_id") +
+                          ";");
+  }
+};
+
+TEST_F(LookupIndexTest, ALockingSearchKeepsRowsOutOfAllPartitions) {
+  Execute("INSERT INTO child VALUES (100, 1, 0), (101, 2, 0)");
+  const auto other = Connect(0);
+  EXPECT_EQ(other->Query("SET innodb_lock_wait_timeout = 1"), "OK");
+  Execute("BEGIN");
+  EXPECT_EQ(Query("SELECT id FROM child WHERE parent_id = 1 FOR UPDATE"), "100");
+  for (int id = 0; id < 6; ++id) {
+    EXPECT_THAT(other->Query(fmt::format("INSERT INTO child VALUES ({}, 1, 0)", id)),
+                StartsWith("ERROR 1205"));
+    EXPECT_EQ(other->Query(fmt::format("INSERT INTO child VALUES ({}, 2, 0)", id)), "OK 1");
+  }
+  EXPECT_THAT(other->Query("UPDATE child SET parent_id = 1 WHERE id = 101"),
+              StartsWith("ERROR 1205"));
+  EXPECT_THAT(other->Query("UPDATE child SET amount = 1 WHERE id = 100"), StartsWith("ERROR 1205"));
+}
+
+TEST_F(LookupIndexTest, ASnapshotFindsRowsThatHaveLeftTheirValue) {
+  Execute("INSERT INTO child VALUES (1, 1, 0), (2, 2, 0)");
+  Execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
+  EXPECT_EQ(Connect(0)->Query("UPDATE child SET parent_id = parent_id + 10"), "OK 2");
+  EXPECT_EQ(Query("SELECT id FROM child WHERE parent_id = 1"), "1");
+  // The transaction's own version of a row replaces that of the snapshot.
+  Execute("UPDATE child SET amount = 1 WHERE id = 2");
+  EXPECT_EQ(Query("SELECT id FROM child WHERE parent_id = 12"), "2");
+  EXPECT_EQ(Query("SELECT id FROM child WHERE parent_id = 2"), "");
+}
+
+TEST_F(LookupIndexTest, ASearchNeedsOnlyThePartitionsOfTheParentAndItsChildren) {
+  Execute("INSERT INTO child SELECT n, n, 0 FROM numbers");
+  simulation::SimulatedNode& leaf = cluster_->GetPrimary(0);
+  cluster_->FindPartner(leaf)->Kill();
+  leaf.Kill();
+  cluster_->RunFor(15s);
+  int available_count = 0;
+  for (int id = 0; id < 20; ++id) {
+    if (Query(fmt::format("SELECT 1 FROM parent WHERE id = {}", id)) != "1") continue;
+    ++available_count;
+    EXPECT_EQ(Query(fmt::format("SELECT amount FROM child WHERE parent_id = {}", id)), "0");
+    Execute(fmt::format("UPDATE child SET parent_id = NULL WHERE parent_id = {}", id));
+    Execute(fmt::format("DELETE FROM parent WHERE id = {}", id));
+  }
+  EXPECT_GT(available_count, 0);
+  EXPECT_LT(available_count, 20);
+}
+
+TEST_F(LookupIndexTest, ARestoreRebuildsLookupIndexesAndUnshardedTables) {
+  Execute(
+      "INSERT INTO child SELECT 50 * a.n + b.n, IF(a.n = 0, NULL, b.n), 0 "
+      "FROM numbers a, numbers b WHERE a.n < 3");
+  Execute("CREATE UNSHARDED TABLE jobs (id INT PRIMARY KEY) SELECT n AS id FROM numbers");
+  Execute("BACKUP DATABASE shop TO 'full'");
+  Execute("RESTORE DATABASE copied FROM 'full'");
+  Execute("USE copied");
+  ExpectLookupsFindAllRows();
+  EXPECT_THAT(Query("SHOW CREATE TABLE jobs"), HasSubstr(" UNSHARDED */"));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM jobs"), "50");
+}
+
+TEST_F(LookupIndexTest, ADumpKeepsTheIndexOfAReferenceParentLocal) {
+  EXPECT_THAT(Query("SHOW CREATE TABLE child"), Not(HasSubstr("/*!")));
+  Execute("CREATE REFERENCE TABLE colors (id INT PRIMARY KEY)");
+  Execute("CREATE TABLE cars (color INT, FOREIGN KEY (color) REFERENCES colors (id))");
+  const std::string definition = Query("SHOW CREATE TABLE cars").substr(sizeof("cars"));
+  Execute("DROP TABLE cars, colors");
+  Execute("SET foreign_key_checks = 0");
+  Execute(definition);
+  EXPECT_THAT(Query("EXPLAIN SELECT * FROM cars WHERE color = 1"), HasSubstr("partitions=all"));
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
