@@ -81,8 +81,7 @@ class IntervalBuilder {
       if (match != KeyMatch::kExact && !(match == KeyMatch::kNull && operand.matches_null)) {
         return false;
       }
-      // In a global index, the key of the prefix routes the search.
-      if (match == KeyMatch::kExact && IsNextColumnTextPrefix() && !codec_.index().is_global) {
+      if (match == KeyMatch::kExact && IsNextColumnTextPrefix()) {
         whole_keys = FindKeysOfEqualTexts();
         if (!equal_ranges_.empty()) break;
       } else {

@@ -151,7 +151,6 @@ std::optional<AccessPath> EvaluateGlobalIndex(const Source& source, uint32_t pos
                                               const ExpressionList& conjuncts,
                                               const OrderRequest& order) {
   const plan::Slots key = GetKeySlots(source, position);
-  if (GetOrderedKeySlots(source, position) != key) return std::nullopt;
   AccessPath path{.index = position,
                   .ranges = FindIndexRanges(source, position, conjuncts, kUnroutableProperties),
                   .route = FindKeyRoute(source, key, conjuncts)};
@@ -160,6 +159,13 @@ std::optional<AccessPath> EvaluateGlobalIndex(const Source& source, uint32_t pos
   }
   if (path.ranges.empty()) path.row_count = kTableRowCount;
   path.cost = path.row_count * kGlobalIndexFactor;
+  if (GetOrderedKeySlots(source, position) != key) {
+    if (path.route.keys.empty()) return std::nullopt;
+    // Equal texts can have different prefixes. execution::IntervalRouter routes the other values.
+    path.route = {};
+    path.cost += kFanOutCost;
+    return path;
+  }
   if (!path.route.keys.empty()) return path;
   if (source.lock || order.locks_ranges) return std::nullopt;
 

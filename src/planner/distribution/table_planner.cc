@@ -90,7 +90,8 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
     // The lock of an entry keeps its row from moving before it is fetched. But a unique key names
     // one row, whose lock comes first: see access::LockRetention.
     SlotSet unique_key;
-    if (locks_ranges && source.acquires_locks && source.table->indexes[path.index].is_unique) {
+    if (locks_ranges && source.acquires_locks && source.table->indexes[path.index].is_unique &&
+        !stream.route.keys.empty()) {
       const plan::Slots key = optimizer::GetOrderedKeySlots(source, path.index);
       unique_key.insert(key.begin(), key.end());
       AddAll(unique_key, &entry_slots);

@@ -614,7 +614,6 @@ def test_update_of_a_reference_row_only_waits_for_overlapping_joins(cluster, ses
     assert_known_bug_fixed(not any(errors), "transactions of one row got error 1213")
 
 
-@known_bug("journal/bugs/open/global-prefix-key-unused.md")
 def test_update_by_a_prefix_key_locks_only_its_row(sessions):
     run_statements(
         sessions[0],
@@ -624,8 +623,7 @@ def test_update_by_a_prefix_key_locks_only_its_row(sessions):
         "UPDATE users SET n = 1 WHERE email = 'a'",
     )
     number = get_error_number(sessions[1], "SELECT n FROM users WHERE id = 2 FOR UPDATE NOWAIT")
-    assert number in (0, LOCK_NOT_AVAILABLE)
-    assert_known_bug_fixed(number == 0, "another row is locked")
+    assert number == 0
 
 
 def test_search_of_a_unique_prefix_blocks_only_equal_texts(sessions):
