@@ -310,6 +310,12 @@ Status RemoteEntryWriter::AddToPrefetch(const IndexCodec& codec, RowView row) {
   return Apply(Locate(codec, row), MakeRead(key_buffer(), LockMode::kExclusive), {});
 }
 
+Status RemoteEntryWriter::PrefetchEntries(const IndexCodec& codec, std::span<const Row> rows) {
+  DiscardPrefetchedEntries();
+  for (const Row& row : rows) TL_RETURN_IF_ERROR(AddToPrefetch(codec, row));
+  return Prefetch();
+}
+
 Status RemoteEntryWriter::Prefetch() {
   TL_RETURN_IF_ERROR(LockRows(std::exchange(exclusive_searches_, {}), LockMode::kExclusive));
   return batch_.empty() ? OkStatus() : SendBatch(/*is_last=*/false);

@@ -8,6 +8,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -95,6 +96,12 @@ class EntryWriter {
 
   // Makes all mutations visible to later calls of the statement.
   virtual Status Flush() = 0;
+
+  // Lets LockAndGet() answer for the entries of `rows` without further calls. It may lock them
+  // exclusively.
+  virtual Status PrefetchEntries(const IndexCodec& /*codec*/, std::span<const Row> /*rows*/) {
+    return OkStatus();
+  }
   // Returns whether a Flush() would reveal the mutations to subqueries that must not see them.
   virtual bool HoldsWrites() const { return false; }
 
@@ -171,6 +178,7 @@ class RemoteEntryWriter final : public EntryWriter {
   }
   Status RecordMove(RowMove move) override;
   Status Flush() override { return SendAll(/*is_last=*/false); }
+  Status PrefetchEntries(const IndexCodec& codec, std::span<const Row> rows) override;
 
   // Adds the entry of `row` to those that the next Prefetch() locks exclusively and reads.
   Status AddToPrefetch(const IndexCodec& codec, RowView row);

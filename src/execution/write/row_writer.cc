@@ -15,6 +15,7 @@ namespace {
 
 // As in MySQL.
 constexpr int kMaxCascadeDepth = 15;
+constexpr size_t kPrefetchedChildCount = 256;
 
 bool AreColumnsEqual(const std::vector<uint32_t>& positions, RowView left, RowView right) {
   return std::ranges::all_of(positions,
@@ -364,6 +365,12 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
   ++cascade_depth_;
   for (Row& row : rows) {
     TL_RETURN_IF_ERROR(frame_.CountRow());
+    if (const size_t index = &row - rows.data();
+        link.lookup->returns_locators() && index % kPrefetchedChildCount == 0) {
+      TL_RETURN_IF_ERROR(
+          entries_.PrefetchEntries(child.writer.codecs().front(),
+                                   {&row, std::min(kPrefetchedChildCount, rows.size() - index)}));
+    }
     if (link.lookup->returns_locators() || (has_actions && &row != &rows.front())) {
       TL_ASSIGN_OR_RETURN(const bool exists, child.writer.LockRow(row, entries_, &row));
       if (!exists) continue;
