@@ -13,13 +13,16 @@ class LockingApplication final : public Application {
   using Application::Application;
 
   std::vector<std::string> DrawSchema() override {
+    const std::string room_key =
+        DrawText({"", ", KEY (room)", ", GLOBAL KEY (room)", ", KEY (room), SHARD KEY (room)",
+                  ", FOREIGN KEY (room) REFERENCES rooms (id)"});
+    has_foreign_key_ = room_key.starts_with(", FOREIGN KEY");
     return {
         "CREATE TABLE rooms (id INT PRIMARY KEY)",
         "INSERT INTO rooms VALUES (0), (1), (2)",
         fmt::format(
             "CREATE TABLE bookings (id INT AUTO_INCREMENT PRIMARY KEY, room INT NOT NULL{})",
-            DrawText({"", ", KEY (room)", ", GLOBAL KEY (room)", ", KEY (room), SHARD KEY (room)",
-                      ", FOREIGN KEY (room) REFERENCES rooms (id)"})),
+            room_key),
         fmt::format("CREATE TABLE tokens (id INT PRIMARY KEY, code INT, use_count INT{})",
                     DrawText({"", ", KEY (code)", ", GLOBAL KEY (code)", ", UNIQUE KEY (code)"})),
         "CREATE TABLE doctors (id INT PRIMARY KEY, is_on_call INT)",
@@ -37,11 +40,13 @@ class LockingApplication final : public Application {
 
   std::string DrawSchemaChange() override {
     return "ALTER TABLE " +
-           DrawText(
-               {"bookings ADD KEY by_room (room, id)", "bookings ADD GLOBAL KEY by_room (room)",
-                "bookings DROP KEY by_room", "bookings MODIFY room DECIMAL(9) NOT NULL",
-                "bookings MODIFY room INT NOT NULL", "tokens MODIFY id DECIMAL(12)",
-                "tokens MODIFY id INT", "doctors MODIFY id DECIMAL(9)", "doctors MODIFY id INT"});
+           DrawText({"bookings ADD KEY by_room (room, id)",
+                     "bookings ADD GLOBAL KEY by_room (room)", "bookings DROP KEY by_room",
+                     has_foreign_key_ ? "bookings MODIFY id BIGINT UNSIGNED AUTO_INCREMENT"
+                                      : "bookings MODIFY room DECIMAL(9) NOT NULL",
+                     "bookings MODIFY room INT NOT NULL", "tokens MODIFY id DECIMAL(12)",
+                     "tokens MODIFY id INT", "doctors MODIFY id DECIMAL(9)",
+                     "doctors MODIFY id INT"});
   }
 
   Status RunTransaction(SqlSession& session) override {
@@ -215,6 +220,7 @@ class LockingApplication final : public Application {
   }
 
   int last_token_id_ = kTokenCount;
+  bool has_foreign_key_ = false;
 };
 
 }  // namespace

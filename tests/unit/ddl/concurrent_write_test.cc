@@ -141,6 +141,11 @@ TEST(UnfinishedChangeTest, RefusesWithARetryableErrorWhatTheNewDefinitionAllows)
       ASSERT_EQ(database.Run(text).status(), OkStatus());
     }
     ASSERT_EQ(database.StartJob("ALTER TABLE t " + test.clause), OkStatus());
+    // The first step of a foreign key only adds its lookup index.
+    while (test.clause.starts_with("ADD FOREIGN KEY") &&
+           database.catalog()->FindTable("test", "t")->foreign_keys.empty()) {
+      database.AdvanceJob();
+    }
     EXPECT_TRUE(HasErrorCode(database.Run(test.write).status(), errors::kRetryable));
     while (database.FindRunningJob() != nullptr) database.AdvanceJob();
     EXPECT_EQ(database.Run(test.write).status(), OkStatus());

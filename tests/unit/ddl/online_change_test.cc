@@ -134,7 +134,9 @@ class Scenario {
     const catalog::TablePointer table = database_.catalog()->FindTable("test", "t");
     const int hidden_count = change_.hides_key && database_.GetJobOutcome().ok() ? 1 : 0;
     EXPECT_EQ(std::ranges::count(table->columns, true, &catalog::Column::is_hidden), hidden_count);
-    EXPECT_EQ(std::ranges::count(table->indexes, true, &catalog::Index::is_hidden), hidden_count);
+    // Each foreign key has a lookup index.
+    EXPECT_EQ(std::ranges::count(table->indexes, true, &catalog::Index::is_hidden),
+              hidden_count + std::ssize(table->foreign_keys));
     if (database_.GetJobOutcome().ok()) {
       EXPECT_THAT(Execute(change_.violation_query), ElementsAre());
     }
