@@ -2,6 +2,7 @@
 #define TWINLEAF_SQL_AST_DDL_H_
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -166,6 +167,8 @@ struct AlterTable {
   std::optional<TableName> new_name;
   Lock lock = Lock::kNone;
   std::vector<std::string> shard_key;  // Of ADD SHARD KEY.
+  // Set only by ANALYZE TABLE: new values of catalog::Index::lookup_part_count, by index id.
+  std::optional<std::map<uint32_t, uint32_t>> lookup_part_counts;
 };
 
 // Also ALTER VIEW.

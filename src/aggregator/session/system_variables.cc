@@ -180,6 +180,10 @@ Status AcceptValue(Value* /*value*/, SessionSettings* /*settings*/) { return OkS
 constexpr bool kOnlyDefault = true;
 
 constexpr VariableDefinition kVariables[] = {
+    // Lets ANALYZE TABLE end the fan-out of selective indexes. It is off because each write then
+    // needs
+    // more partitions. Turn it on for a schema from MySQL; see journal/design/lookup-indexes.md.
+    {"auto_global_indexes", kBoolean, "0", AcceptValue},
     {"auto_increment_increment", kInteger, "1", AcceptValue, kOnlyDefault},
     {"auto_increment_offset", kInteger, "1", AcceptValue, kOnlyDefault},
     {"auto_master_election", kBoolean, "1"},

@@ -93,9 +93,9 @@ inline bool IsSessionOnly(std::string_view name) {
 
 // Returns whether the variable `name` can be set only for the whole cluster.
 inline bool IsGlobalOnly(std::string_view name) {
-  return name == "binlog_expire_logs_seconds" || name == "binlog_parallel_streams" ||
-         name == "gtid_purged" || name == "log_bin" || name == "read_only" ||
-         name == "slow_query_log" || name == "super_read_only";
+  return name == "auto_global_indexes" || name == "binlog_expire_logs_seconds" ||
+         name == "binlog_parallel_streams" || name == "gtid_purged" || name == "log_bin" ||
+         name == "read_only" || name == "slow_query_log" || name == "super_read_only";
 }
 
 // Converts `*value` to the type of `variable`, as SET does.

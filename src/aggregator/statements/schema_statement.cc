@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "aggregator/statements/account_backup.h"
+#include "aggregator/statements/analyze_statement.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/schema_admission.h"
@@ -271,14 +272,28 @@ Status ExecuteStatement(const sql::BackupStatement& statement, const Request& re
 
 Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const Request& request) {
   TL_RETURN_IF_ERROR(request.session.transaction().Commit());
+  const bool is_analyze = statement.operation == "analyze";
+  if (is_analyze) request.session.SynchronizeMetadata();
+  TL_ASSIGN_OR_RETURN(const VariableDefinition* variable, FindVariable("auto_global_indexes"));
+  const bool updates_lookups =
+      is_analyze && request.session.metadata().global_variables.Get(*variable).GetUint() != 0;
   std::vector<Row> rows;
   for (const sql::TableName& name : statement.tables) {
     TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
                         OpenTable(name, privilege::kSelect, request.session));
-    rows.push_back({Value::String(fmt::format("{}.{}", table->database, table->name)),
-                    Value::String(statement.operation), Value::String("note"),
-                    Value::String(fmt::format("The storage engine for the table doesn't support {}",
-                                              statement.operation))});
+    const auto add_row = [&](std::string_view type, std::string_view text) {
+      rows.push_back({Value::String(fmt::format("{}.{}", table->database, table->name)),
+                      Value::String(statement.operation), Value::String(type),
+                      Value::String(text)});
+    };
+    if (!updates_lookups) {
+      add_row("note", "The storage engine for the table doesn't support " + statement.operation);
+      continue;
+    }
+    TL_ASSIGN_OR_RETURN(const std::vector<std::string> changes,
+                        UpdateLookupIndexes(*table, request));
+    for (const std::string& change : changes) add_row("note", change);
+    add_row("status", "OK");
   }
   return request.result.SendTable({"Table", "Op", "Msg_type", "Msg_text"}, rows);
 }

@@ -145,11 +145,18 @@ class Alteration {
   }
 
  private:
-  // A foreign key of an earlier release gets none, or any ALTER TABLE would have to read all rows.
+  // A foreign key of an earlier release gets one only from ANALYZE TABLE, so that no other change
+  // has to read all rows for it.
   void RequestLookupIndexes() {
+    const auto& part_counts = statement_.lookup_part_counts;
+    for (Index& index : table_.indexes) {
+      if (part_counts && part_counts->contains(index.id))
+        index.lookup_part_count = part_counts->at(index.id);
+    }
     for (const ForeignKey& key : table_.foreign_keys) {
       const auto old_key = std::ranges::find(old_.foreign_keys, key.name, &ForeignKey::name);
-      if (transition_.added_foreign_keys.contains(key.name) || old_.HasRoutedIndex(*old_key)) {
+      if (part_counts || transition_.added_foreign_keys.contains(key.name) ||
+          old_.HasRoutedIndex(*old_key)) {
         RequestLookupIndex(key, builder_.catalog(), table_);
       }
     }

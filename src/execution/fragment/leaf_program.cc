@@ -42,6 +42,8 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadTableLockProgram(reader);
     case ProgramKind::kLoadGuard:
       return LoadGuardedProgram(reader);
+    case ProgramKind::kSample:
+      return LoadSampleProgram(reader);
     case ProgramKind::kOwnWrites:
       return LoadOwnWritesProgram();
     case ProgramKind::kSchemaVersionCheck:

@@ -28,6 +28,7 @@ enum class ProgramKind : uint8_t {
   kRepair,
   kKeyScan,
   kIndexRun,
+  kSample,
 };
 
 // Returns the first bytes of the code of a program: the lowest cluster version that can express
@@ -52,6 +53,7 @@ StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadKeyScanProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadIndexRunProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadSampleProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);
 
 }  // namespace twinleaf::execution

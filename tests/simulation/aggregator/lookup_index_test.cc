@@ -109,5 +109,39 @@ TEST_F(LookupIndexTest, ADumpKeepsTheIndexOfAReferenceParentLocal) {
   EXPECT_THAT(Query("EXPLAIN SELECT * FROM cars WHERE color = 1"), HasSubstr("partitions=all"));
 }
 
+TEST_F(LookupIndexTest, AnalyzeTableFollowsTheMeasuredSelectivity) {
+  Execute(
+      "CREATE TABLE t (id INT PRIMARY KEY, code INT, state INT, skewed INT, sparse INT, url "
+      "VARCHAR(99), "
+      "created DATETIME, KEY (code), KEY (state), KEY (skewed), KEY (sparse), KEY (url), KEY "
+      "(created), "
+      "KEY pair (state, code), KEY queue (state, id), LOCAL KEY declared (code, state))");
+  const std::string no_change = "shop.t,analyze,status,OK";
+  Execute("SET GLOBAL auto_global_indexes = ON");
+  EXPECT_EQ(Query("ANALYZE TABLE t"), no_change);
+  Execute(
+      "INSERT INTO t SELECT n, n, n % 3, IF(n % 5 = 0, 0, n), IF(n % 3 = 0, NULL, n), "
+      "CONCAT(REPEAT('x', 80), n), FROM_UNIXTIME(n) "
+      "FROM (SELECT 50 * a.n + b.n AS n FROM numbers a, numbers b) s");
+  Execute("SET GLOBAL auto_global_indexes = OFF");
+  EXPECT_THAT(Query("ANALYZE TABLE t"), Not(HasSubstr("lookup")));
+  Execute("SET GLOBAL auto_global_indexes = ON");
+  EXPECT_EQ(Query("ANALYZE TABLE t"),
+            "shop.t,analyze,note,Index 'code' now has a lookup index on (code);"
+            "shop.t,analyze,note,Index 'sparse' now has a lookup index on (sparse);"
+            "shop.t,analyze,note,Index 'url' now has a lookup index on (url);"
+            "shop.t,analyze,note,Index 'pair' now has a lookup index on (state, code);" +
+                no_change);
+  EXPECT_EQ(Query("SELECT id FROM t WHERE sparse = 1000"), "1000");
+  EXPECT_THAT(Query("EXPLAIN SELECT id FROM t WHERE sparse = 1000"), HasSubstr("lookup("));
+  EXPECT_EQ(Query("ANALYZE TABLE t"), no_change);
+
+  Execute("UPDATE t SET sparse = 1 WHERE sparse IS NULL");
+  EXPECT_EQ(Query("ANALYZE TABLE t"),
+            "shop.t,analyze,note,Index 'sparse' no longer has a lookup index;" + no_change);
+  // A foreign key keeps its lookup index without any rows.
+  EXPECT_EQ(Query("ANALYZE TABLE child"), "shop.child,analyze,status,OK");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

@@ -1,0 +1,19 @@
+#ifndef TWINLEAF_AGGREGATOR_STATEMENTS_ANALYZE_STATEMENT_H_
+#define TWINLEAF_AGGREGATOR_STATEMENTS_ANALYZE_STATEMENT_H_
+
+#include <string>
+#include <vector>
+
+#include "aggregator/statements/handlers.h"
+#include "catalog/table.h"
+
+namespace twinleaf::aggregator {
+
+// ANALYZE TABLE under auto_global_indexes. Samples `table`, gives its selective indexes lookup
+// indexes, and drops those of unselective ones. Returns a sentence for each change.
+StatusOr<std::vector<std::string>> UpdateLookupIndexes(const catalog::Table& table,
+                                                       const Request& request);
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_STATEMENTS_ANALYZE_STATEMENT_H_
