@@ -333,10 +333,7 @@ void FaultInjector::RestoreOldDiskAfterLossOfPair() {
 void FaultInjector::RestoreOldDiskOfOnlyCopy() {
   SimulatedNode& leaf = DrawNode(cluster_->leaves());
   SimulatedNode* partner = cluster_->FindPartner(leaf);
-  // If the witnesses became full after some partitions had recovered, both disks would be stale.
-  const uint64_t log_limit = cluster_->options().witness_log_limit;
-  if (partner == nullptr || (log_limit != 0 && log_limit < replication::kDefaultWitnessLogLimit))
-    return;
+  if (partner == nullptr) return;
   partner->Kill();
   cluster_->RunFor(seconds(1));
   const SimulatedDisk::Image old_image =
