@@ -45,6 +45,7 @@ enum class SessionTable : uint8_t {
   kDataLocks,
   kDataLockWaits,
   kLockWaitDetails,
+  kFanOutStatements,
 };
 
 class SessionSource {

@@ -57,6 +57,9 @@ constexpr VirtualTable kTables[] = {
      "DB:name STATEMENT EXECUTIONS:int ERRORS:int TOTAL_ROWS:int MEAN_PARTITIONS:int "
      "TOTAL_MICROSECONDS:int MEAN_MICROSECONDS:int MAX_MICROSECONDS:int TOTAL_ROWS_READ:int",
      GenerateSessionRows<SessionTable::kStatementStatistics>},
+    {"FAN_OUT_STATEMENTS",
+     "DB:name STATEMENT FAN_OUTS:int TOTAL_PARTITIONS:int CAUSE SUGGESTED_DDL",
+     GenerateSessionRows<SessionTable::kFanOutStatements>},
     {"INNODB_TRX",
      "trx_id:int trx_state trx_started:time trx_requested_lock_id trx_wait_started:time "
      "trx_weight:int trx_mysql_thread_id:int trx_query trx_rows_locked:int trx_rows_modified:int "

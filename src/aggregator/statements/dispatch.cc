@@ -5,6 +5,7 @@
 #include <utility>
 #include <variant>
 
+#include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/statements/long_insert.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/variable_hints.h"
@@ -233,6 +234,7 @@ StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::st
                       session.compiler().Plan(statement, context));
   StatementCache& cache = session.thread().statements();
   plan->shape = cache.FindShape(context.database, text, dialect);
+  SetFanOutAdvice(plan->fan_out_advice, context.catalog->version(), *plan->shape);
   plan->is_cacheable &=
       statement.parameter_count == context.parameters.size() + plan->parameter_types.size();
   CachePlan(key, context, plan, session);

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/diagnostics/lock_tables.h"
 #include "base/errors.h"
 #include "execution/maintenance/schema_change.h"
@@ -79,14 +80,19 @@ std::vector<Row> ListProcesses(Session& session) {
   return rows;
 }
 
-// Sums the shapes of all threads, and puts the one that took the most time first.
-StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
+StatusOr<std::vector<PeerReply>> ListShapes(Session& session) {
   TL_RETURN_IF_ERROR(session.ConfirmAccount());
   TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kProcess));
   PeerRequest request;
   request.set_kind(PeerRequest::LIST_STATEMENT_SHAPES);
+  return AskAllThreads(request, session);
+}
+
+// Sums the shapes of all threads, and puts the one that took the most time first.
+StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
+  TL_ASSIGN_OR_RETURN(const std::vector<PeerReply> replies, ListShapes(session));
   std::map<std::pair<std::string, std::string>, StatementShape> sums;
-  for (const PeerReply& reply : AskAllThreads(request, session)) {
+  for (const PeerReply& reply : replies) {
     for (const StatementShape& shape : reply.shapes()) {
       StatementShape& sum = sums[{shape.database(), shape.text()}];
       sum.set_execution_count(sum.execution_count() + shape.execution_count());
@@ -189,6 +195,10 @@ StatusOr<std::vector<Row>> GeneratedTableReader::ListRows(SessionTable table) {
       return ListStatus(*session_);
     case SessionTable::kStatementStatistics:
       return ListStatementStatistics(*session_);
+    case SessionTable::kFanOutStatements: {
+      TL_ASSIGN_OR_RETURN(const std::vector<PeerReply> replies, ListShapes(*session_));
+      return ListFanOutStatements(replies);
+    }
     case SessionTable::kTransactions:
       return ListTransactions(*session_);
     case SessionTable::kDataLocks:

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "access/retry_reason.h"
+#include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/session/table_accesses.h"
 #include "aggregator/statements/generated_tables.h"
 #include "base/errors.h"
@@ -228,6 +229,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   if (std::holds_alternative<sql::ExplainStatement>(statement.node)) plan->tables.clear();
   TL_ASSIGN_OR_RETURN(plan->executable,
                       execution::CompileStatement(planned.statement, *context.catalog));
+  plan->fan_out_advice = planner::ExplainFanOuts(planned.statement, *context.catalog);
   plan->columns = ResultColumns(std::move(planned.columns));
   plan->table_accesses =
       ListTableAccesses(planned.table_uses, planned.indirect_table_uses, *context.catalog);
@@ -361,6 +363,8 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
   if (plan.shape != nullptr) {
     plan.shape->set_partition_count(plan.shape->partition_count() + outcome.partition_access_count);
     plan.shape->set_read_row_count(plan.shape->read_row_count() + outcome.read_row_count);
+    if (plan.shape->has_fan_out())
+      CountFanOut(outcome.partition_access_count, session, *plan.shape);
   }
   if (plan.is_query) {
     request.result.EndRows();

@@ -15,6 +15,7 @@
 #include "aggregator/session/prepared_memory.h"
 #include "execution/statement.h"
 #include "locking/resource_set.h"
+#include "planner/fan_out_advice.h"
 #include "planner/plan_cache.h"
 #include "sql/ast.h"
 #include "sql/dialect.h"
@@ -38,6 +39,7 @@ struct ExecutablePlan {
   size_t node_count = 0;      // Its planning steps, slots and columns.
   size_t allocated_size = 0;  // As the allocator reports it, or zero.
   StatementShape* shape = nullptr;
+  planner::FanOutAdvice fan_out_advice;
   bool is_cacheable = false;
   bool is_query = false;
   bool is_select = false;  // Not the query of SET or DO.

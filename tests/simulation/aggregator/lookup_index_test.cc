@@ -1,5 +1,6 @@
 // Lookup indexes under locks, faults, loads and restores. tests/sql/plans has their calls.
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <string>
@@ -141,6 +142,32 @@ TEST_F(LookupIndexTest, AnalyzeTableFollowsTheMeasuredSelectivity) {
             "shop.t,analyze,note,Index 'sparse' no longer has a lookup index;" + no_change);
   // A foreign key keeps its lookup index without any rows.
   EXPECT_EQ(Query("ANALYZE TABLE child"), "shop.child,analyze,status,OK");
+}
+
+TEST_F(LookupIndexTest, TheSuggestedDdlEndsAFanOut) {
+  Execute("SET GLOBAL auto_global_indexes = ON");
+  Execute(
+      "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, tenant INT, KEY (a), LOCAL KEY (tenant))");
+  Execute(
+      "INSERT INTO t SELECT n, n, n, n % 9 FROM (SELECT 50 * a.n + b.n AS n FROM numbers a, "
+      "numbers b) s");
+  Execute("CREATE TABLE jobs (id INT PRIMARY KEY)");
+  Execute("ALTER TABLE child DROP KEY parent_id, ADD LOCAL KEY (parent_id)");
+  for (const char* statement :
+       {"SELECT id FROM t WHERE a = 5", "SELECT id FROM t WHERE b IN (5, 6)",
+        "SELECT COUNT(*) FROM t WHERE tenant = 1", "DELETE FROM parent ORDER BY id LIMIT 1",
+        "SELECT id FROM jobs LIMIT 1 FOR UPDATE SKIP LOCKED"}) {
+    SCOPED_TRACE(statement);
+    const std::string answer = Query(statement);
+    EXPECT_EQ(Query("SELECT fan_outs FROM information_schema.fan_out_statements"), "1");
+    const std::string commands =
+        Query("SELECT suggested_ddl FROM information_schema.fan_out_statements");
+    for (const auto command : absl::StrSplit(commands, "; ")) {
+      EXPECT_THAT(Query(std::string(command)), Not(StartsWith("ERROR")));
+    }
+    EXPECT_EQ(Query(statement), answer);
+    EXPECT_EQ(Query("SELECT cause FROM information_schema.fan_out_statements"), "");
+  }
 }
 
 }  // namespace

@@ -1,0 +1,63 @@
+#include "aggregator/diagnostics/fan_out_statements.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <string>
+#include <utility>
+
+namespace twinleaf::aggregator {
+
+void SetFanOutAdvice(const planner::FanOutAdvice& advice, uint64_t catalog_version,
+                     StatementShape& shape) {
+  // The shape without a text stands for many statements.
+  if (shape.text().empty()) return;
+  shape.set_catalog_version(catalog_version);
+  if (shape.fan_out().cause() == advice.cause) return;
+  shape.clear_fan_out();
+  if (advice.cause.empty()) return;
+  shape.mutable_fan_out()->set_cause(advice.cause);
+  shape.mutable_fan_out()->set_suggested_ddl(advice.suggested_ddl);
+}
+
+void CountFanOut(uint64_t target_count, Session& session, StatementShape& shape) {
+  if (target_count < session.thread().data_client().GetPartitionCount()) return;
+  StatementShape::FanOut& fan_out = *shape.mutable_fan_out();
+  fan_out.set_execution_count(fan_out.execution_count() + 1);
+  fan_out.set_partition_count(fan_out.partition_count() + target_count);
+}
+
+std::vector<Row> ListFanOutStatements(std::span<const PeerReply> replies) {
+  std::map<std::pair<std::string, std::string>, std::vector<const StatementShape*>> groups;
+  for (const PeerReply& reply : replies) {
+    for (const StatementShape& shape : reply.shapes()) {
+      groups[{shape.database(), shape.text()}].push_back(&shape);
+    }
+  }
+  const auto make_text = [](const std::string& text) {
+    return text.empty() ? Value::Null() : Value::String(text);
+  };
+  std::vector<Row> rows;
+  for (const auto& [key, shapes] : groups) {
+    // A thread that has not run the statement since a schema change has an obsolete cause.
+    const StatementShape::FanOut& latest =
+        std::ranges::max(shapes, {}, &StatementShape::catalog_version)->fan_out();
+    uint64_t execution_count = 0;
+    uint64_t partition_count = 0;
+    for (const StatementShape* shape : shapes) {
+      if (shape->fan_out().cause() != latest.cause()) continue;
+      execution_count += shape->fan_out().execution_count();
+      partition_count += shape->fan_out().partition_count();
+    }
+    if (execution_count == 0) continue;
+    rows.push_back({make_text(key.first), make_text(key.second), Value::Uint(execution_count),
+                    Value::Uint(partition_count), make_text(latest.cause()),
+                    make_text(latest.suggested_ddl())});
+  }
+  constexpr size_t kTotalPartitionsColumn = 3;
+  std::ranges::stable_sort(rows, std::greater(),
+                           [](const Row& row) { return row[kTotalPartitionsColumn].GetUint(); });
+  return rows;
+}
+
+}  // namespace twinleaf::aggregator
