@@ -4,13 +4,18 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <ctime>
 #include <string>
 #include <thread>
 #include <tuple>
+#include <utility>
 
+#include "io/linux/background_affinity.h"
 #include "io/linux/epoll_loop.h"
+#include "io/linux/process_limits.h"
 #include "io/linux/tcp_network.h"
 
 namespace twinleaf::io {
@@ -21,6 +26,7 @@ constexpr size_t kMaxComputeWorkerCount = 8;
 constexpr size_t kMaxLongComputeTaskCount = 120;
 constexpr size_t kMaxThreadNameSize = 15;
 constexpr int kBackgroundNiceness = 10;
+constexpr Duration kAffinityControlPeriod = std::chrono::milliseconds(250);
 
 std::mt19937_64 CreateRandomGenerator() {
   std::random_device device;
@@ -39,6 +45,8 @@ struct LinuxRuntime::LoopThread {
   EpollLoop loop;
   TcpNetwork network;
   std::mt19937_64 random = CreateRandomGenerator();
+  Timer affinity_timer{&loop};
+  std::atomic<pid_t> thread_id = 0;
   std::thread thread;
 };
 
@@ -68,10 +76,30 @@ void LinuxRuntime::Terminate(const Status& reason) {
   std::_Exit(EXIT_FAILURE);
 }
 
+void LinuxRuntime::StartAffinityControl() {
+  const auto background = std::ranges::find(loops_, Priority::kBackground, &LoopThread::priority);
+  if (background == loops_.end()) return;
+  auto update_affinity = [this, controller = BackgroundAffinityController(GetAvailableCoreCount()),
+                          was_restricted = false]() mutable {
+    std::vector<ThreadTimes> times;
+    for (const auto& entry : loops_) {
+      if (entry->priority == Priority::kNormal) times.push_back(ReadThreadTimes(entry->thread_id));
+    }
+    const bool is_restricted = controller.ShouldRestrict(std::move(times), GetMonotonicTime());
+    // A restriction is repeated for new threads.
+    if (std::exchange(was_restricted, is_restricted) || is_restricted) {
+      SetBackgroundAffinity(is_restricted);
+    }
+  };
+  (*background)->affinity_timer.StartPeriodic(kAffinityControlPeriod, std::move(update_affinity));
+}
+
 void LinuxRuntime::Start() {
+  StartAffinityControl();
   for (const auto& entry : loops_) {
     entry->thread = std::thread([&self = *entry] {
       pthread_setname_np(pthread_self(), self.name.c_str());
+      self.thread_id = gettid();
       // On Linux the niceness belongs to the thread.
       if (self.priority == Priority::kBackground) std::ignore = nice(kBackgroundNiceness);
       self.loop.Run();

@@ -37,6 +37,9 @@ class LinuxRuntime final : public Runtime, private Clock {
  private:
   struct LoopThread;
 
+  // Lets the first background loop, if there is one, control the cores of background threads.
+  void StartAffinityControl();
+
   MonotonicTime GetMonotonicTime() const override;
   WallTime GetWallTime() const override;
 
