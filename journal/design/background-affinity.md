@@ -38,6 +38,9 @@ So a leaf reads its loops' running and run-queue times four times a second. If a
 the time, and those loops wait for a core 5% of the time, every low-priority thread is restricted to an eighth of the cores. That
 ends 10 s after the last such wait, or with the load. Flushes have the normal priority and stay unrestricted.
 
+As built, and together with [group commit](group-commit.md#the-port), the read p99 on 44 million rows at 90k/s was 5.7 to 6.5 ms, against
+11 to 71 ms for release 0.3.0. In one closed loop just after the load, a dashboard took 8 s instead of 1.5.
+
 ## Costs
 
 A dashboard on a saturated leaf takes 1.4 times as long in the open loop, and 2.2 to 2.7 times in the closed loop. Compactions

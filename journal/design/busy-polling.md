@@ -48,3 +48,9 @@ Marketplace statements a second with the interval and the commit delay switched 
 | 3,000/s on 500 connections, read and write p50 | 0.50 and 1.13 ms | 0.50 and 1.04 ms |
 | 16 connections | 57k (54-60k) | 56k (52-63k) |
 | 64 connections, two series | 97k (44-99k), 103k (61-111k) | 87k (43-112k), 98k (91-108k) |
+
+## The port
+
+The figures above are from the unreleased commit f09a982. After the port, one connection ran the marketplace on 44 million rows,
+with one leaf down and without dashboards, at 4.0k statements/s (3.5-4.0k) and 353 µs. Release 0.3.0 ran 3.2k (2.7-3.2k) at 197 µs.
+Switched alone on a noisier machine, with dashboards, polling gave 2.7k, 2.6k and 4.0k against 3.0k, 1.8k and 3.1k. All runs lasted 1 s.

@@ -20,6 +20,8 @@ back at any time. That number decides everything here:
 
 ## Measurements
 
+These are from the unreleased commit f09a982, with its own row store. [The port](#the-port) has later ones.
+
 8-core AMD EPYC virtual machine, with the servers on 6 cores and the clients on 2. The marketplace at
 `--scale 4` and a fixed rate, for 6 or 7 s; the variants in turn, three times; `verify` after each run.
 Medians, with ranges.
@@ -69,4 +71,35 @@ the replica at every poll; otherwise a commit would wait for two windows in a ro
 ## Limits
 
 A transaction holds its locks through the window. So on a busy cluster, transactions that queue for one
-row commit less often, unless the row is a counter. That was not measured.
+row commit less often, unless the row is a counter.
+
+## The port
+
+Since f09a982, a solo leaf also stores its records on witnesses. They leave when the log's write starts, so the window batches them
+too. Replies without a fiber and the half weight of a client's waiting time were not ported. Halving every allowed delay, which
+approximates that weight in a closed loop, ended the group commit there (witnesses 2.2-2.9 µs instead of 1.0-1.8) and changed the rate
+within the noise. Closed loops of writes on a healthy pair were not measured again.
+
+Each piece was switched on a running cluster: 44 million rows, 512 MiB, one leaf down, 8 of 32 cores, 512 connections, three runs
+of 3 s (1 s for the hot mixes). The host was noisy, and only the witnesses' share changed by more than the ranges.
+
+| Variant | All µs at 90k/s | Witness µs | Closed loop | Hot row | Hot item |
+|---|---|---|---|---|---|
+| Neither | 86 (84-87) | 2.6 (2.5-3.0) | 92k (74-94k) | 65k (43-78k) | 85k (51-86k) |
+| Short intervals | 87 (84-95) | 2.6 (2.4-2.7) | 90k (77-97k) | 72k (40-89k) | 72k (47-85k) |
+| Group commit | 83 (80-85) | 1.3 (1.2-1.3) | 97k (72-101k) | | |
+| Both | 83 (77-96) | 1.3 (1.2-1.6) | | | |
+| Both, and f09a982's prefetching of connections | 85 (85-91) | 1.4 | | | |
+| Both, and its prefetching of fiber stacks | 88 (79-94) | 1.5 | | | |
+| All four | 94 (91-115) | 1.6 | 90k (72-104k) | 59k (54-75k) | 74k (61-88k) |
+
+The hot mixes ran with halved delays. Prefetching showed no gain, and was left out. Choosing 90k/s was a mistake: that machine was
+saturated there, and threads that never sleep gain nothing from an interval.
+
+On a quieter machine, against release 0.3.0 and together with the [restriction of scans](background-affinity.md), a statement took
+74 µs instead of 96 at 60k/s, and 65 instead of 75 at 100k/s. Closed loops of 1 s on hot rows were slower: 67k (64-78k) against
+77k (61-82k) for one row, and 85k (83-89k) against 93k (90-99k) for checkouts of one item.
+
+The floor is about 28 µs. At saturation, leaf threads take 43% of the time, SQL threads 37%, scans 14%, compactions 3% and witnesses 2%.
+In a profile of 11 million rows before the port, over half of a SQL thread's time was in the kernel, mostly for one send per reply, and over
+half of a leaf thread's was in the row store, whose shared block cache has contended locks.
