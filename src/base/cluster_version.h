@@ -27,6 +27,7 @@ inline constexpr VersionRange kSupported = {.min = kBaseline, .max = kBaseline};
 enum class StoredFormat : uint8_t {
   kControlFile,
   kRowStore,
+  kLsmRowStore,  // Shares the numbers of kRowStore, so that they name the engine.
   kRebuildManifest,
   kCopyArchive,
   kLog,
@@ -56,6 +57,7 @@ struct FormatChange {
 inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kControlFile, 5, cluster_version::kBaseline},
     {StoredFormat::kRowStore, 1, cluster_version::kBaseline},
+    {StoredFormat::kLsmRowStore, 2, cluster_version::kBaseline},
     {StoredFormat::kRebuildManifest, 1, cluster_version::kBaseline},
     {StoredFormat::kCopyArchive, 1, cluster_version::kBaseline},
     {StoredFormat::kLog, 2, cluster_version::kBaseline},

@@ -184,6 +184,15 @@ void AddNodeCommands(CLI::App& app, Invocation& invocation) {
   leaf->add_option("--log-retention-size", invocation.leaf.log_retention_size,
                    "Their disk space (default: the memory limit, and at most 1GiB per thread)")
       ->transform(CLI::AsSizeValue(false));
+  const auto set_engine = [&invocation](const std::string& name) {
+    invocation.leaf.storage_engine =
+        name == "lsm" ? storage::StorageEngine::kLsm : storage::StorageEngine::kRocksDb;
+  };
+  leaf->add_option_function<std::string>(
+          "--storage-engine", set_engine,
+          "Of a new data directory; an existing one keeps its engine (default: rocksdb)")
+      ->envname("TWINLEAF_STORAGE_ENGINE")
+      ->check(CLI::IsMember({"rocksdb", "lsm"}));
 }
 
 Status StartCluster(const Invocation& invocation) {

@@ -30,8 +30,8 @@
 #include "monitoring/background_log.h"
 #include "monitoring/http_server.h"
 #include "node/node.h"
-#include "storage/rocksdb/rocksdb_row_store.h"
-#include "storage/rocksdb/store_salvage.h"
+#include "storage/storage_engine.h"
+#include "storage/store_salvage.h"
 #include "types/collation.h"
 
 // Read by jemalloc. Lookups in large caches and memtables are dominated by TLB misses.
@@ -110,14 +110,22 @@ replication::WitnessOptions MakeWitnessOptions(const NodeOptions& options) {
   return witness;
 }
 
-class RocksDbPlatform final : public node::Platform {
+class LinuxPlatform final : public node::Platform {
  public:
-  RocksDbPlatform(size_t memory_limit, uint32_t shard_count)
-      : memory_limit_(memory_limit), shard_count_(shard_count) {}
+  // `options` must outlive this object.
+  LinuxPlatform(const NodeOptions* options, uint32_t shard_count)
+      : options_(*options), shard_count_(shard_count) {}
 
   StatusOr<std::unique_ptr<storage::RowStore>> OpenRowStore(
       const std::string& directory, const io::Environment& environment) override {
-    if (!store_factory_) store_factory_.emplace(memory_limit_, shard_count_);
+    if (store_factory_ == nullptr) {
+      const storage::StorageEngine engine = ChooseStorageEngine();
+      spdlog::info(
+          "the storage engine is {}{}", engine == storage::StorageEngine::kLsm ? "lsm" : "rocksdb",
+          engine == options_.storage_engine ? "" : ", which the data directory already has");
+      store_factory_ =
+          storage::CreateStoreFactory(engine, &disk_, options_.memory_limit, shard_count_);
+    }
     return store_factory_->OpenStore(directory, environment);
   }
 
@@ -133,10 +141,20 @@ class RocksDbPlatform final : public node::Platform {
   }
 
  private:
+  // All shards have one engine, also after one of them was quarantined, because they share a cache.
+  storage::StorageEngine ChooseStorageEngine() {
+    for (uint32_t shard = 0; shard < shard_count_; ++shard) {
+      const std::string directory = node::GetShardDirectory(options_.control.data_directory, shard);
+      if (const auto engine = storage::DetectStorageEngine(disk_, directory + "/rows"))
+        return *engine;
+    }
+    return options_.storage_engine;
+  }
+
   io::LinuxDisk disk_;
-  size_t memory_limit_;
+  const NodeOptions& options_;
   uint32_t shard_count_;
-  std::optional<storage::RocksDbStoreFactory> store_factory_;  // Only a leaf has one.
+  std::unique_ptr<storage::StoreFactory> store_factory_;  // Only a leaf has one.
 };
 
 // The disk space that spill files leave free. It exceeds the reserve of a row store, so that they
@@ -172,7 +190,7 @@ class Process {
     } else {
       MonitorMemoryOverhead(options_.memory_limit, memory_timer_.emplace(environment.loop));
     }
-    platform_.emplace(options_.memory_limit, agent_->GetShardCount());
+    platform_.emplace(&options_, agent_->GetShardCount());
     node_.emplace(&runtime_, agent_.get(), &*platform_, options_.control.data_directory,
                   MakeWitnessOptions(options_));
     TL_RETURN_IF_ERROR(is_leaf() ? OpenLeaf() : OpenAggregator());
@@ -325,7 +343,7 @@ class Process {
   Credentials credentials_{options_.secret_file, options_.tls_certificate_file,
                            options_.tls_key_file};
   std::unique_ptr<membership::ControlAgent> agent_;
-  std::optional<RocksDbPlatform> platform_;
+  std::optional<LinuxPlatform> platform_;
   std::optional<node::Node> node_;
   std::unique_ptr<monitoring::HttpServer> http_server_;
 };

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "membership/control_agent.h"
 #include "replication/witness/witness_options.h"
+#include "storage/storage_engine.h"
 
 namespace twinleaf::cli {
 
@@ -35,6 +36,8 @@ struct NodeOptions {
   // Of a leaf. See replication::Options, which has the defaults.
   std::optional<uint32_t> log_retention_hours;
   std::optional<uint64_t> log_retention_size;
+  // Of a leaf whose data directory has no row store yet.
+  storage::StorageEngine storage_engine = storage::StorageEngine::kRocksDb;
   archive::S3Options s3;  // Without the credentials.
   std::string s3_credentials_file;
   std::string secret_file;

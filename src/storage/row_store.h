@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "access/sorted_run.h"
 #include "base/cursor.h"
@@ -30,11 +31,16 @@ enum class ReadMode {
   kBlocking,
 };
 
-// A part of a file that a cache-only read has needed.
+struct BlockRead;
+
+// What a cache-only read has needed from the disk.
 struct MissingBlock {
+  // RocksDB: the part of a file that is still to be read.
   std::shared_ptr<const io::FileDescriptor> file;
   uint64_t offset = 0;
   size_t size = 0;
+  // The LSM engine: the reads that it has started.
+  std::vector<std::shared_ptr<BlockRead>> reads;
 };
 
 // A read that has waited for this many blocks, each time to start again, should block instead.
@@ -105,7 +111,7 @@ class RowStore : public RowReader {
   // which must not outlive the store.
   virtual std::shared_ptr<RowReader> CreateSnapshot() = 0;
   // Like CreateSnapshot(), but its blocking reads bypass all caches, and so find damaged files.
-  virtual std::shared_ptr<RowReader> CreateUncachedSnapshot() { return CreateSnapshot(); }
+  virtual std::shared_ptr<RowReader> CreateUncachedSnapshot() = 0;
 
   // Runs `read`, which must not suspend its fiber. Its cache-only reads of this store and its
   // snapshots may also take some blocks from the operating system's cache. Returns the first block
@@ -116,9 +122,7 @@ class RowStore : public RowReader {
 
   // Returns about how many stored bytes the rows from `first_key` on take, or 0 if that is unknown.
   // Blocks; any thread.
-  virtual uint64_t EstimateSize(PartitionId /*partition*/, std::string_view /*first_key*/) const {
-    return 0;
-  }
+  virtual uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const = 0;
 
   // Makes everything that has been applied so far durable, then runs `callback` on the loop.
   virtual void Checkpoint(StatusCallback callback) = 0;
@@ -135,17 +139,17 @@ class RowStore : public RowReader {
 
   // Returns whether it is half as far behind. Large writes should then wait, so that small ones are
   // never refused because of them.
-  virtual bool IsWriteBacklogged() const { return false; }
+  virtual bool IsWriteBacklogged() const = 0;
 
   // Returns why compactions fail, as when the disk has no room for one.
-  virtual Status GetBackgroundError() const { return OkStatus(); }
+  virtual Status GetBackgroundError() const = 0;
 
   // Returns whether the disk has only the space that is reserved for the log and for flushes.
-  virtual bool IsDiskNearlyFull() const { return false; }
+  virtual bool IsDiskNearlyFull() const = 0;
 
   // Return the bytes of the store's files, and those by which they can grow on their disk.
-  virtual uint64_t GetStoredSize() const { return 0; }
-  virtual uint64_t GetFreeDiskSize() const { return UINT64_MAX; }
+  virtual uint64_t GetStoredSize() const = 0;
+  virtual uint64_t GetFreeDiskSize() const = 0;
 };
 
 }  // namespace twinleaf::storage

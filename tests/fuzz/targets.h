@@ -48,6 +48,10 @@ std::vector<std::string> MakeLogSeeds();
 void FuzzBinaryLogInput(std::string_view input);
 std::vector<std::string> MakeBinaryLogSeeds();
 
+// lsm_target.cc
+void FuzzLsmFiles(std::string_view input);
+std::vector<std::string> MakeLsmSeeds();
+
 // witness_target.cc
 void FuzzWitnessInput(std::string_view input);
 std::vector<std::string> MakeWitnessSeeds();
@@ -62,6 +66,7 @@ inline constexpr Target kTargets[] = {
     {"log_records", FuzzLogRecords, MakeLogRecordSeeds},
     {"log_recovery", FuzzLogRecovery, MakeLogSeeds},
     {"binary_log", FuzzBinaryLogInput, MakeBinaryLogSeeds},
+    {"lsm_files", FuzzLsmFiles, MakeLsmSeeds},
     {"witness_input", FuzzWitnessInput, MakeWitnessSeeds},
 };
 

@@ -4,13 +4,13 @@
 #include <cstdint>
 #include <mutex>
 
-#include "io/disk.h"
+#include "io/table_disk.h"
 
 namespace twinleaf::io {
 
 // The machine's file system. Files are private to the user. File::WriteDurably() needs a loop of a
 // LinuxRuntime and a file system with direct I/O.
-class LinuxDisk final : public Disk {
+class LinuxDisk final : public TableDisk {
  public:
   // Fails if File::WriteDurably() would fail for files in `directory`. Blocks.
   static Status CheckDirectWrites(const std::string& directory);
@@ -21,6 +21,13 @@ class LinuxDisk final : public Disk {
   Status RenameFile(const std::string& old_path, const std::string& new_path) override;
   Status RemoveFile(const std::string& path) override;
   StatusOr<std::unique_ptr<TemporaryFile>> CreateTemporaryFile() override;
+
+  // In linux_table_files.cc. Immutable files keep at most half of the process's descriptors.
+  StatusOr<std::unique_ptr<FileAppender>> CreateImmutableFile(const std::string& path) override;
+  StatusOr<std::unique_ptr<ImmutableFile>> OpenImmutableFile(const std::string& path) override;
+  Status RemoveImmutableFile(const std::string& path) override;
+  StatusOr<uint64_t> GetFreeSize(const std::string& directory) override;
+  uint64_t GetReadErrorCount() const override;
 
   // Temporary files are created in `directory`, and leave `reserved_size` bytes of its disk free.
   // Call it before any thread starts.

@@ -14,18 +14,8 @@ namespace twinleaf::storage {
 
 Status CompactionMonitor::GetCompactionError(MonotonicTime now,
                                              absl::FunctionRef<uint64_t()> get_free_size) {
-  constexpr Duration kRecoveryDuration = std::chrono::seconds(2);
   const std::lock_guard lock(error_mutex_);
-  if (!lacks_space_ || get_free_size() < failed_input_size_ + headroom_size_) {
-    recovery_start_time_.reset();
-  } else if (!recovery_start_time_) {
-    recovery_start_time_ = now;
-  } else if (now - *recovery_start_time_ >= kRecoveryDuration) {
-    compaction_error_ = OkStatus();
-    lacks_space_ = false;
-    failed_input_size_ = 0;
-  }
-  return compaction_error_;
+  return permanent_error_.ok() ? space_error_.GetError(now, get_free_size) : permanent_error_;
 }
 
 void CompactionMonitor::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
@@ -51,16 +41,13 @@ void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
   MeasureLevel0Depth(*database);
   const uint64_t input_size = compaction.stats.total_input_bytes;
   const std::lock_guard lock(error_mutex_);
-  // After any other error, RocksDB refuses writes until it is opened again.
-  if (!compaction_error_.ok() && !lacks_space_) return;
-  if (compaction.status.IsIOError() || compaction.status.IsCorruption()) {
-    compaction_error_ = ConvertStatus(compaction.status);
-    lacks_space_ = compaction.status.IsNoSpace();
-    recovery_start_time_.reset();
-    failed_input_size_ = std::max(failed_input_size_, input_size);
-  } else if (compaction.status.ok() && compaction.stats.num_input_records > 0 &&
-             2 * input_size >= failed_input_size_) {
-    failed_input_size_ = 0;
+  if (compaction.status.IsNoSpace()) {
+    space_error_.RecordFailure(ConvertStatus(compaction.status), input_size);
+  } else if (compaction.status.IsIOError() || compaction.status.IsCorruption()) {
+    // RocksDB now refuses writes until it is opened again.
+    permanent_error_.Update(ConvertStatus(compaction.status));
+  } else if (compaction.status.ok() && compaction.stats.num_input_records > 0) {
+    space_error_.RecordSuccess(input_size);
   }
 }
 

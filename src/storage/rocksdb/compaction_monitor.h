@@ -9,10 +9,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
-#include <optional>
 
 #include "base/status.h"
 #include "base/time.h"
+#include "storage/space_error_tracker.h"
 
 namespace twinleaf::storage {
 
@@ -20,16 +20,14 @@ namespace twinleaf::storage {
 // needs no lock of the database to learn its state. Thread-safe.
 class CompactionMonitor final : public rocksdb::EventListener {
  public:
-  // See GetCompactionError() for `headroom_size`.
-  explicit CompactionMonitor(uint64_t headroom_size) : headroom_size_(headroom_size) {}
+  // See SpaceErrorTracker for `headroom_size`.
+  explicit CompactionMonitor(uint64_t headroom_size) : space_error_(headroom_size) {}
 
   // Returns the largest number of level-0 files that a read of one key can need. Ingested files lie
   // side by side, so they count once however many they are.
   size_t GetLevel0Depth() const { return level0_depth_.load(std::memory_order_relaxed); }
 
-  // Returns the error of the latest failed compaction. A lack of space lasts until `get_free_size`
-  // has shown room for that compaction and `headroom_size` more bytes in all calls of 2 s. Other
-  // compactions do not end it: some succeed on a nearly full disk, and an idle store runs none.
+  // Returns the error of the latest failed compaction. See SpaceErrorTracker for a lack of space.
   Status GetCompactionError(MonotonicTime now, absl::FunctionRef<uint64_t()> get_free_size);
 
   // Makes RocksDB just repeat a compaction that lacked space, after 1 s. Its own recovery fails the
@@ -47,12 +45,9 @@ class CompactionMonitor final : public rocksdb::EventListener {
 
   std::mutex measurement_mutex_;
   std::atomic<size_t> level0_depth_ = 0;
-  const uint64_t headroom_size_;
   std::mutex error_mutex_;
-  Status compaction_error_;
-  bool lacks_space_ = false;
-  uint64_t failed_input_size_ = 0;  // Zero once a compaction of a similar size has succeeded.
-  std::optional<MonotonicTime> recovery_start_time_;
+  Status permanent_error_;
+  SpaceErrorTracker space_error_;
 };
 
 }  // namespace twinleaf::storage

@@ -81,9 +81,9 @@ class RocksDbIngester::Load {
     const std::lock_guard lock(stage_mutex_);
     if (needs_marker) {
       std::string value;
-      TL_ASSIGN_OR_RETURN(
-          const bool has_marker,
-          rows.Get(partition_, access::MakeMarkerKey(id_, stage), ReadMode::kBlocking, &value));
+      TL_ASSIGN_OR_RETURN(const bool has_marker,
+                          rows.Get(EncodeStoreKey(partition_, access::MakeMarkerKey(id_, stage)),
+                                   ReadMode::kBlocking, &value));
       if (!has_marker) return MakeError(errors::kRetryable, "the copy lacks the load's marker");
     }
     if (is_ingested_) return entry_count_;
@@ -101,8 +101,8 @@ class RocksDbIngester::Load {
  private:
   Status BuildFiles(RocksDbReader& rows, bool may_use_reserve) {
     const KeyRange blocks = access::GetBlockRange(id_);
-    access::RunMerger entries(rows.ScanEncodedRange(
-        {EncodeRocksDbKey(partition_, blocks.begin), EncodeRocksDbKey(partition_, blocks.end)},
+    access::RunMerger entries(rows.Scan(
+        {EncodeStoreKey(partition_, blocks.begin), EncodeStoreKey(partition_, blocks.end)},
         ScanDirection::kForward, ReadMode::kBlocking));
     entry_count_ = 0;
     bool has_entry = entries.Next();
@@ -119,7 +119,7 @@ class RocksDbIngester::Load {
     paths_.push_back(path_prefix_ + std::to_string(paths_.size()));
     TL_RETURN_IF_ERROR(ConvertStatus(writer->Open(paths_.back())));
     const std::string index_prefix(entries.key().substr(0, access::kIndexPrefixSize));
-    std::string key = EncodeRocksDbKey(partition_, "");
+    std::string key = EncodeStoreKey(partition_, "");
     const uint64_t min_size = paths_.size() > kMaxSmallFileCount ? kMinSharedFileSize : 0;
     bool has_entry = true;
     do {

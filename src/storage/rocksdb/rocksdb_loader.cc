@@ -120,7 +120,7 @@ class RocksDbLoader final : public PartitionLoader {
       paths_.push_back(path_prefix_ + std::to_string(paths_.size()));
       TL_RETURN_IF_ERROR(ConvertWriteStatus(writer_->Open(paths_.back())));
     }
-    TL_RETURN_IF_ERROR(ConvertWriteStatus(writer_->Put(EncodeRocksDbKey(partition_, key), value)));
+    TL_RETURN_IF_ERROR(ConvertWriteStatus(writer_->Put(EncodeStoreKey(partition_, key), value)));
     return writer_->FileSize() < kLoadFileSize ? OkStatus() : FinishFile();
   }
 

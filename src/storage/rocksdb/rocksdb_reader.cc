@@ -74,18 +74,6 @@ class RocksDbCursor final : public Cursor {
 
 }  // namespace
 
-std::string EncodeRocksDbKey(PartitionId partition, std::string_view key) {
-  std::string encoded;
-  encoded.reserve(kPartitionPrefixSize + key.size());
-  ByteWriter(&encoded).WriteBigEndian(partition);
-  encoded.append(key);
-  return encoded;
-}
-
-std::string EncodeRocksDbRangeEnd(PartitionId partition, std::string_view end) {
-  return EncodeRocksDbKey(end.empty() ? partition + 1 : partition, end);
-}
-
 Status ConvertStatus(const rocksdb::Status& status) {
   if (status.ok()) return OkStatus();
   if (status.IsIncomplete()) {
@@ -114,8 +102,7 @@ RocksDbReader::~RocksDbReader() {
   if (snapshot_ != nullptr) database_->ReleaseSnapshot(snapshot_);
 }
 
-StatusOr<bool> RocksDbReader::GetEncodedKey(std::string_view key, ReadMode mode,
-                                            std::string* value) {
+StatusOr<bool> RocksDbReader::Get(std::string_view key, ReadMode mode, std::string* value) const {
   rocksdb::PinnableSlice found;
   const rocksdb::Status status =
       database_->Get(MakeReadOptions(mode), database_->DefaultColumnFamily(), key, &found);
@@ -125,9 +112,8 @@ StatusOr<bool> RocksDbReader::GetEncodedKey(std::string_view key, ReadMode mode,
   return true;
 }
 
-std::unique_ptr<Cursor> RocksDbReader::ScanEncodedRange(const KeyRange& range,
-                                                        ScanDirection direction, ReadMode mode,
-                                                        bool is_speculative) {
+std::unique_ptr<Cursor> RocksDbReader::CreateCursor(const KeyRange& range, ScanDirection direction,
+                                                    ReadMode mode, bool is_speculative) const {
   rocksdb::ReadOptions options = MakeReadOptions(mode);
   if (mode == ReadMode::kCacheOnly) options.max_skippable_internal_keys = kMaxCacheOnlySkipCount;
   if (is_speculative) options.max_skippable_internal_keys = kMaxSpeculativeSkipCount;

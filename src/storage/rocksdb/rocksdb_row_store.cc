@@ -4,7 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <filesystem>
+#include <array>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -12,8 +13,8 @@
 #include "base/errors.h"
 #include "base/node_memory.h"
 #include "io/fiber.h"
+#include "io/linux/async_file_reader.h"
 #include "io/linux/file_descriptor.h"
-#include "io/linux/file_prefetcher.h"
 #include "storage/checkpointing_row_store.h"
 #include "storage/disk_reserve.h"
 #include "storage/rocksdb/block_load_monitor.h"
@@ -23,33 +24,18 @@
 #include "storage/rocksdb/rocksdb_options.h"
 #include "storage/rocksdb/rocksdb_reader.h"
 #include "storage/rocksdb/space_reclaimer.h"
-#include "storage/rocksdb/store_salvage.h"
 #include "storage/rocksdb/table_files.h"
 #include "storage/rocksdb/uncached_snapshot.h"
 #include "storage/row_cache/row_cache.h"
+#include "storage/store_salvage.h"
 
 namespace twinleaf::storage {
 namespace {
 
 constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kRowStore>();
 constexpr size_t kMebibyte = size_t{1} << 20;
-// The program, its threads and its buffers, which do not shrink with the memory limit.
-constexpr size_t kFixedMemorySize = 64 * kMebibyte;
-// For memory limits under 128 MiB, which the fixed memory and the statements can exceed anyway.
-constexpr size_t kMinStoreMemorySize = 20 * kMebibyte;
-// With one write buffer, the disk space that a shard keeps free: two segments of the log.
-constexpr size_t kReservedLogSize = 32 * kMebibyte;
-constexpr char kSalvageSuffix[] = ".salvaged";
 constexpr size_t kMaxStagedSize = 8 << 10;
-constexpr Duration kSpaceCheckPeriod = std::chrono::milliseconds(2);
 constexpr Duration kStallCheckPeriod = std::chrono::milliseconds(20);
-
-// Returns what the stores of a leaf may take together. The rest is for statements and messages.
-size_t GetStoreMemorySize(size_t memory_limit) {
-  const size_t share = memory_limit / 32 * 21;
-  return std::max(share - std::min(share, kFixedMemorySize),
-                  std::min(kMinStoreMemorySize, memory_limit / 32 * 15));
-}
 
 class RocksDbRowStore final : public CheckpointingRowStore {
  public:
@@ -63,8 +49,11 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         load_directory_(std::move(load_directory)),
         environment_(environment),
         reader_(
-            database_.get(), [this] { return WriteStagedMutations(); }, environment,
-            cache_capacity),
+            std::make_unique<RocksDbReader>(database_.get(), nullptr),
+            [this] {
+              return std::make_unique<RocksDbReader>(database_.get(), database_->GetSnapshot());
+            },
+            [this] { return WriteStagedMutations(); }, environment, cache_capacity),
         ingester_(database_.get(), load_directory_ + "/run-", environment.loop),
         reclaimer_(database_.get()) {
     write_options_.disableWAL = true;
@@ -85,7 +74,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         return MakeError(errors::kCorruption, "partition {} has rows but no checkpoint", partition);
       }
       TL_RETURN_IF_ERROR(RestoreState(partition, iterator->value().ToStringView()));
-      target = EncodeRocksDbRangeEnd(partition, "");
+      target = EncodeStoreRangeEnd(partition, "");
     }
   }
 
@@ -112,12 +101,14 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   }
 
   bool WaitForBlock(const MissingBlock& block) override {
-    if (!prefetcher_) prefetcher_ = io::FilePrefetcher::Create(environment_.loop);
+    if (!prefetcher_) prefetcher_ = io::AsyncFileReader::Create(environment_.loop);
     const auto event = std::make_shared<io::FiberEvent>();
-    if (*prefetcher_ == nullptr ||
+    // Nothing reads it, so all reads share it.
+    static std::array<char, 256 << 10> buffer;
+    if (*prefetcher_ == nullptr || block.size > buffer.size() ||
         !(*prefetcher_)
-             ->Prefetch(block.file->get(), block.offset, block.size,
-                        [event, file = block.file] { event->Notify(); })) {
+             ->StartRead(block.file->get(), block.offset, {buffer.data(), block.size},
+                         [event, file = block.file](size_t /*size*/) { event->Notify(); })) {
       return false;
     }
     event->Wait();
@@ -126,7 +117,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
 
   uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const override {
     return EstimateRangeSize(
-        *database_, {EncodeRocksDbKey(partition, first_key), EncodeRocksDbRangeEnd(partition, "")});
+        *database_, {EncodeStoreKey(partition, first_key), EncodeStoreRangeEnd(partition, "")});
   }
 
   std::unique_ptr<PartitionLoader> CreateLoader(PartitionId partition) override {
@@ -166,12 +157,10 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   }
 
   bool IsDiskNearlyFull() const override {
-    const MonotonicTime now = environment_.clock->GetMonotonicTime();
-    if (now < next_space_check_time_) return false;
-    uint64_t size = 0;
-    if (file_environment_->GetFreeSpace(load_directory_, &size).ok() && size == 0) return true;
-    next_space_check_time_ = now + kSpaceCheckPeriod;
-    return false;
+    return space_checker_.IsNearlyFull(environment_.clock->GetMonotonicTime(), [this] {
+      uint64_t size = 0;
+      return file_environment_->GetFreeSpace(load_directory_, &size).ok() ? size : UINT64_MAX;
+    });
   }
 
  private:
@@ -185,7 +174,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   }
 
   void StageMutation(PartitionId partition, const Mutation& mutation) override {
-    const std::string key = EncodeRocksDbKey(partition, mutation.key);
+    const std::string key = EncodeStoreKey(partition, mutation.key);
     reader_.HandleMutation(partition, mutation, key);
     switch (mutation.kind) {
       case Mutation::Kind::kPut:
@@ -202,7 +191,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         [[fallthrough]];
       case Mutation::Kind::kDeleteRange:
         ingester_.CancelLoads(partition, {std::string(mutation.key), std::string(mutation.value)});
-        if (const std::string end = EncodeRocksDbRangeEnd(partition, mutation.value); key < end) {
+        if (const std::string end = EncodeStoreRangeEnd(partition, mutation.value); key < end) {
           staged_status_.Update(ConvertStatus(staged_batch_.DeleteRange(key, end)));
           staged_range_deletions_.push_back({key, end});
         }
@@ -268,14 +257,14 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   RowCache reader_;
   RocksDbIngester ingester_;
   SpaceReclaimer reclaimer_;
-  std::optional<std::unique_ptr<io::FilePrefetcher>> prefetcher_;  // Created on first use.
+  std::optional<std::unique_ptr<io::AsyncFileReader>> prefetcher_;  // Created on first use.
   rocksdb::WriteOptions write_options_;
   rocksdb::WriteBatch staged_batch_;
   std::vector<KeyRange> staged_range_deletions_;
   Status staged_status_;  // The first error of a write, which all later calls return.
   uint64_t loader_count_ = 0;
   mutable MonotonicTime next_stall_check_time_;
-  mutable MonotonicTime next_space_check_time_;
+  mutable FreeSpaceChecker space_checker_;
   mutable uint64_t immutable_count_ = 0;
 };
 
@@ -309,78 +298,51 @@ Status RaiseSequenceNumberAboveZero(rocksdb::DB& database) {
   if (database.GetLatestSequenceNumber() > 0) return OkStatus();
   rocksdb::WriteOptions options;
   options.disableWAL = true;
-  return ConvertStatus(database.Delete(options, EncodeRocksDbKey(0, /*key=*/"")));
+  return ConvertStatus(database.Delete(options, EncodeStoreKey(0, /*key=*/"")));
 }
 
 }  // namespace
 
-RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count) {
-  const size_t total_size = GetStoreMemorySize(memory_limit);
-  // Indexes and filters take about a fiftieth of the files' size. Under a large limit they get
-  // the share that the write buffers no longer need.
-  const size_t block_cache_size = total_size / (total_size < 2048 * kMebibyte ? 5 : 3);
-  block_cache_ = CreateBlockCache(block_cache_size);
-  const size_t shard_size = (total_size - block_cache_size) / shard_count;
-  write_buffer_size_ = std::clamp(shard_size / 10, kMebibyte, 64 * kMebibyte);
-  row_cache_size_ = shard_size - std::min(shard_size, kMaxWriteBufferCount * write_buffer_size_);
-  reserved_disk_size_ = shard_count * (kReservedLogSize + write_buffer_size_);
-  file_environment_ = CreateEnvironmentWithReserve(GetTableFileEnvironment(), reserved_disk_size_);
-}
-
-StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
-    const std::string& directory, const io::Environment& environment) const {
-  io::Disk& disk = *environment.disk;
-  const std::string salvage_directory = directory + kSalvageSuffix;
-  const bool is_salvaged =
-      HasErrorCode(disk.ListDirectory(directory).status(), errors::kFileNotFound) &&
-      disk.ListDirectory(salvage_directory).ok();
-  if (!is_salvaged) {
-    StatusOr<std::unique_ptr<RowStore>> store = OpenIntactStore(directory, environment);
-    if (!HasErrorCode(store.status(), errors::kCorruption)) return store;
-    spdlog::error("cannot open the row store in {}: {}", directory, GetMessage(store.status()));
-    const uint64_t read_error_count = GetDiskReadErrorCount();
-    const Status salvage_status = SalvageStore(directory, salvage_directory, environment);
-    // The disk may recover, and a start does not know whether it has the only copies.
-    if (GetDiskReadErrorCount() != read_error_count) {
-      return MakeErrorFromText(errors::kIo, GetMessage(store.status()));
-    }
-    TL_RETURN_IF_ERROR(salvage_status);
-    TL_RETURN_IF_ERROR(QuarantineDirectory(disk, directory));
-  }
-  TL_RETURN_IF_ERROR(disk.RenameFile(salvage_directory, directory));
-  return OpenIntactStore(directory, environment);
-}
+RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count)
+    : sizes_(memory_limit, shard_count, kMaxWriteBufferCount),
+      block_cache_(CreateBlockCache(sizes_.block_cache_size)),
+      file_environment_(
+          CreateEnvironmentWithReserve(GetTableFileEnvironment(), sizes_.reserved_disk_size)) {}
 
 StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenIntactStore(
     const std::string& directory, const io::Environment& environment) const {
   const std::string load_directory = directory + "/load";
   TL_RETURN_IF_ERROR(PrepareDirectory(*environment.disk, directory, load_directory));
-  rocksdb::Options options = MakeRocksDbOptions(write_buffer_size_, block_cache_,
+  rocksdb::Options options = MakeRocksDbOptions(sizes_.write_buffer_size, block_cache_,
                                                 file_environment_.get(), environment.workers);
-  const auto compaction_monitor = std::make_shared<CompactionMonitor>(reserved_disk_size_);
+  const auto compaction_monitor = std::make_shared<CompactionMonitor>(sizes_.reserved_disk_size);
   options.listeners = {compaction_monitor};
   TL_ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database, OpenDatabase(options, directory));
   TL_RETURN_IF_ERROR(RaiseSequenceNumberAboveZero(*database));
   TL_RETURN_IF_ERROR(RecoverLoadDirectory(*database, *environment.disk, load_directory));
   auto store = std::make_unique<RocksDbRowStore>(file_environment_, std::move(database),
                                                  compaction_monitor.get(), load_directory,
-                                                 environment, row_cache_size_);
+                                                 environment, sizes_.row_cache_size);
   TL_RETURN_IF_ERROR(store->RestoreStates());
   return store;
 }
 
-Status RocksDbStoreFactory::SalvageStore(const std::string& source_directory,
-                                         const std::string& target_directory,
+Status RocksDbStoreFactory::SalvageStore(const std::string& directory, RowStore& target,
                                          const io::Environment& environment) const {
-  rocksdb::Options options = MakeRocksDbOptions(write_buffer_size_, block_cache_,
+  rocksdb::Options options = MakeRocksDbOptions(sizes_.write_buffer_size, block_cache_,
                                                 file_environment_.get(), environment.workers);
   options.disable_auto_compactions = true;
-  TL_ASSIGN_OR_RETURN(const auto source, OpenDatabase(options, source_directory));
-  std::error_code error;
-  std::filesystem::remove_all(target_directory, error);
-  if (error) return MakeSystemError(error.value(), "cannot remove " + target_directory);
-  TL_ASSIGN_OR_RETURN(const auto target, OpenIntactStore(target_directory, environment));
-  return CopyIntactPartitions(*source, *target);
+  TL_ASSIGN_OR_RETURN(const auto source, OpenDatabase(options, directory));
+  std::vector<rocksdb::LiveFileMetaData> files;
+  source->GetLiveFilesMetaData(&files);
+  std::set<PartitionId> partitions;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    while (partitions.size() <= GetKeyPartition(file.largestkey))
+      partitions.insert(partitions.size());
+  }
+  return CopyIntactPartitions(RocksDbReader(source.get(), nullptr), partitions, target);
 }
+
+uint64_t RocksDbStoreFactory::GetReadErrorCount() const { return GetDiskReadErrorCount(); }
 
 }  // namespace twinleaf::storage

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "io/environment.h"
-#include "storage/row_store.h"
+#include "storage/store_factory.h"
 
 namespace rocksdb {
 class Cache;
@@ -15,29 +15,19 @@ class Env;
 
 namespace twinleaf::storage {
 
-// Opens the RocksDB row stores of one leaf, one per shard, within one memory limit. They use the
-// real file system. Thread-safe.
-class RocksDbStoreFactory {
+// Opens row stores on RocksDB. They use the real file system.
+class RocksDbStoreFactory final : public StoreFactory {
  public:
-  // The stores' caches and write buffers together take at most two thirds of `memory_limit`.
   RocksDbStoreFactory(size_t memory_limit, size_t shard_count);
 
-  // Opens or creates the store in `directory` for the loop of `environment`. Blocks. If a
-  // partition's checkpoint is damaged, it quarantines the files and keeps the intact partitions.
-  StatusOr<std::unique_ptr<RowStore>> OpenStore(const std::string& directory,
-                                                const io::Environment& environment) const;
-
  private:
-  StatusOr<std::unique_ptr<RowStore>> OpenIntactStore(const std::string& directory,
-                                                      const io::Environment& environment) const;
-  Status SalvageStore(const std::string& source_directory, const std::string& target_directory,
-                      const io::Environment& environment) const;
+  StatusOr<std::unique_ptr<RowStore>> OpenIntactStore(
+      const std::string& directory, const io::Environment& environment) const override;
+  Status SalvageStore(const std::string& directory, RowStore& target,
+                      const io::Environment& environment) const override;
+  uint64_t GetReadErrorCount() const override;
 
-  // Of each store.
-  size_t write_buffer_size_;
-  size_t row_cache_size_;
-  // Of all stores together.
-  size_t reserved_disk_size_;
+  StoreSizes sizes_;
   std::shared_ptr<rocksdb::Cache> block_cache_;
   std::shared_ptr<rocksdb::Env> file_environment_;
 };

@@ -39,8 +39,7 @@ StatusOr<std::vector<DeadFile>> FindDeadFiles(rocksdb::DB& database, Predicate i
   for (const rocksdb::LiveFileMetaData& file : files) {
     if (file.largest_seqno > visible_sequence || !is_candidate(file)) continue;
     KeyRange range{file.smallestkey, file.largestkey + '\0'};
-    const auto cursor =
-        reader.ScanEncodedRange(range, ScanDirection::kForward, ReadMode::kBlocking);
+    const auto cursor = reader.Scan(range, ScanDirection::kForward, ReadMode::kBlocking);
     if (cursor->Next()) continue;
     TL_RETURN_IF_ERROR(cursor->status());
     const bool shares_last_key =

@@ -25,14 +25,14 @@ class SpaceReclaimer {
   explicit SpaceReclaimer(rocksdb::DB* database);
   ~SpaceReclaimer();
 
-  // `range` is a bounded range of RocksDB keys whose deletion the database has applied. It may get
+  // `range` is a bounded range of store keys whose deletion the database has applied. It may get
   // new rows at any time, and snapshots keep the old ones.
   void ReclaimRange(KeyRange range);
 
   // Blocks until the ranges of earlier calls have been handled, or for `timeout`.
   void WaitForPendingRanges(Duration timeout);
 
-  // Rewrites the files that overlap `range`, a bounded range of RocksDB keys, without the rows and
+  // Rewrites the files that overlap `range`, a bounded range of store keys, without the rows and
   // the deletion markers that no snapshot needs. Blocks, but does not block writers. Every manual
   // compaction of the database must use this function.
   Status CompactKeyRange(const KeyRange& range);

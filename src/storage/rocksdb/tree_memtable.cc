@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "storage/entry_tree.h"
 #include "storage/memory_region.h"
-#include "storage/rocksdb/entry_tree.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -24,11 +24,11 @@ class TreeIterator : public MemTableRep::Iterator {
   const char* key() const final { return iterator_.entry(); }
   void Next() final { iterator_.Next(); }
   void Prev() final { iterator_.Previous(); }
-  void SeekToFirst() final { iterator_.SeekToFirst(); }
-  void SeekToLast() final { iterator_.SeekBefore(nullptr); }
+  void SeekToFirst() final { iterator_.Seek({"", UINT64_MAX}); }
+  void SeekToLast() final { iterator_.SeekToLast(); }
 
   void Seek(const rocksdb::Slice& internal_key, const char* entry) final {
-    iterator_.Seek(entry != nullptr ? entry : EncodeEntry(internal_key));
+    iterator_.Seek(InternalKey(entry != nullptr ? entry : EncodeEntry(internal_key)));
   }
 
   void SeekForPrev(const rocksdb::Slice& internal_key, const char* entry) final {
@@ -119,7 +119,7 @@ class TreeMemtable final : public MemTableRep {
 
   bool Contains(const char* entry) const override {
     EntryTree::Iterator iterator(&tree_);
-    iterator.Seek(entry);
+    iterator.Seek(InternalKey(entry));
     return iterator.is_valid() && rocksdb::GetLengthPrefixedSlice(iterator.entry()) ==
                                       rocksdb::GetLengthPrefixedSlice(entry);
   }

@@ -61,7 +61,7 @@ class BypassableCache final : public rocksdb::Cache {
 
 class UncachedCursor final : public Cursor {
  public:
-  // The keys of `source` are RocksDB keys.
+  // The keys of `source` are store keys.
   explicit UncachedCursor(std::unique_ptr<Cursor> source) : source_(std::move(source)) {}
 
   bool Next() override {
@@ -85,16 +85,16 @@ class UncachedSnapshot final : public RowReader {
   StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
                      std::string* value) override {
     StatusOr<bool> exists;
-    ReadFromDisk([&] { exists = source_.Get(partition, key, mode, value); });
+    ReadFromDisk([&] { exists = source_.Get(EncodeStoreKey(partition, key), mode, value); });
     return exists;
   }
 
   std::unique_ptr<Cursor> Scan(PartitionId partition, const KeyRange& range,
                                ScanDirection direction, ReadMode mode) override {
     const auto begin = std::max<std::string_view>(range.begin, CheckpointingRowStore::kFirstRowKey);
-    return std::make_unique<UncachedCursor>(source_.ScanEncodedRange(
-        {EncodeRocksDbKey(partition, begin), EncodeRocksDbRangeEnd(partition, range.end)},
-        direction, mode));
+    return std::make_unique<UncachedCursor>(
+        source_.Scan({EncodeStoreKey(partition, begin), EncodeStoreRangeEnd(partition, range.end)},
+                     direction, mode));
   }
 
  private:

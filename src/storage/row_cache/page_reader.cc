@@ -48,9 +48,9 @@ class PageReader::PageCursor final : public BatchCursor {
         partition_(partition),
         direction_(direction),
         mode_(mode),
-        range_{EncodeRocksDbKey(partition, std::max<std::string_view>(
-                                               range.begin, CheckpointingRowStore::kFirstRowKey)),
-               EncodeRocksDbRangeEnd(partition, range.end)} {}
+        range_{EncodeStoreKey(partition, std::max<std::string_view>(
+                                             range.begin, CheckpointingRowStore::kFirstRowKey)),
+               EncodeStoreRangeEnd(partition, range.end)} {}
 
   std::span<const Entry> NextBatch() override {
     while (range_.begin < range_.end) {
@@ -75,18 +75,18 @@ class PageReader::PageCursor final : public BatchCursor {
  private:
   bool is_forward() const { return direction_ == ScanDirection::kForward; }
 
-  // Reads the next batch from RocksDB. Returns false after an error.
+  // Reads the next batch from the engine. Returns false after an error.
   bool ReadSource(bool may_fill) {
     if (source_ == nullptr) {
-      const StatusOr<RocksDbReader*> database = reader_.GetSource();
-      if (!database.ok()) {
-        status_ = database.status();
+      const StatusOr<const RowSource*> engine = reader_.GetSource();
+      if (!engine.ok()) {
+        status_ = engine.status();
         return false;
       }
       const bool is_first_miss = !std::exchange(has_missed_, true);
-      if (may_fill && is_first_miss && !reader_.pages_->IsHalfFull() && ReadAhead(**database))
+      if (may_fill && is_first_miss && !reader_.pages_->IsHalfFull() && ReadAhead(**engine))
         return true;
-      source_ = (*database)->ScanEncodedRange(range_, direction_, mode_);
+      source_ = (*engine)->Scan(range_, direction_, mode_);
     }
     const bool is_cacheable = ReadRows(*source_, range_, source_row_limit_, kMaxSourceBatchSize);
     // An error matters only if the caller reads as far as it.
@@ -108,15 +108,15 @@ class PageReader::PageCursor final : public BatchCursor {
   }
 
   // Reads one page of rows from the start of `range_`. Returns false if it gets none.
-  bool ReadAhead(RocksDbReader& database) {
+  bool ReadAhead(const RowSource& engine) {
     KeyRange range = range_;
     if (is_forward()) {
-      range.end = EncodeRocksDbRangeEnd(partition_, "");
+      range.end = EncodeStoreRangeEnd(partition_, "");
     } else {
-      range.begin = EncodeRocksDbKey(partition_, CheckpointingRowStore::kFirstRowKey);
+      range.begin = EncodeStoreKey(partition_, CheckpointingRowStore::kFirstRowKey);
     }
     const std::unique_ptr<Cursor> cursor =
-        database.ScanEncodedRange(range, direction_, mode_, /*is_speculative=*/true);
+        engine.Scan(range, direction_, mode_, /*is_speculative=*/true);
     const bool is_cacheable = ReadRows(*cursor, range, kMaxBatchRowCount, kReadAheadSize);
     if (fill_.range.begin >= fill_.range.end) return false;
     if (is_cacheable) reader_.OfferFill(fill_);
@@ -173,7 +173,7 @@ class PageReader::PageCursor final : public BatchCursor {
   const PartitionId partition_;
   const ScanDirection direction_;
   const ReadMode mode_;
-  KeyRange range_;  // The RocksDB keys that are left. It is empty if `end` is.
+  KeyRange range_;  // The store keys that are left. It is empty if `end` is.
   PageTree::Batch batch_;
   size_t page_row_limit_ = kFirstBatchRowCount;
   // Positioned at the start of `range_`, or null.
@@ -181,7 +181,7 @@ class PageReader::PageCursor final : public BatchCursor {
   size_t source_row_limit_ = kFirstBatchRowCount;
   PageFill fill_;
   bool has_missed_ = false;          // Since the last cached page.
-  size_t source_size_ = 0;           // Of all rows from RocksDB.
+  size_t source_size_ = 0;           // Of all rows from the engine.
   std::optional<bool> is_admitted_;  // As a short read.
 };
 
@@ -200,8 +200,8 @@ StatusOr<bool> PageReader::Get(PartitionId partition, std::string_view key, Read
   bool exists = false;
   const PageTree::Lookup lookup = pages_->Get(encoded_key, GetVersion(), &exists, value);
   if (lookup == PageTree::Lookup::kHit) return exists;
-  TL_ASSIGN_OR_RETURN(RocksDbReader* const source, GetSource());
-  TL_ASSIGN_OR_RETURN(exists, source->GetEncodedKey(encoded_key, mode, value));
+  TL_ASSIGN_OR_RETURN(const RowSource* const source, GetSource());
+  TL_ASSIGN_OR_RETURN(exists, source->Get(encoded_key, mode, value));
   if (exists && lookup == PageTree::Lookup::kNotCached &&
       PageTree::IsCacheable({encoded_key, *value}) && AdmitShortRead()) {
     OfferRow(partition, {encoded_key, *value});

@@ -5,12 +5,12 @@
 #include <string>
 #include <vector>
 
-#include "storage/rocksdb/rocksdb_reader.h"
 #include "storage/row_cache/page_tree.h"
+#include "storage/row_source.h"
 
 namespace twinleaf::storage {
 
-// All rows of a range of RocksDB keys.
+// All rows of a range of store keys.
 struct PageFill {
   // Returns views of `rows`, in key order.
   std::vector<Cursor::Entry> DecodeRows() const;
@@ -22,8 +22,8 @@ struct PageFill {
   ScanDirection direction = ScanDirection::kForward;
 };
 
-// Reads one version of the rows from a PageTree with RocksDB's keys. For the keys that the tree
-// lacks it reads RocksDB, and offers those rows for the tree.
+// Reads one version of the rows from a PageTree with store keys. For the keys that the tree
+// lacks it reads the engine, and offers those rows for the tree.
 class PageReader : public RowReader {
  public:
   explicit PageReader(const PageTree* pages) : pages_(pages) {}
@@ -35,8 +35,8 @@ class PageReader : public RowReader {
 
  protected:
   virtual PageTree::Version GetVersion() const = 0;
-  // Returns the reader of RocksDB at GetVersion().
-  virtual StatusOr<RocksDbReader*> GetSource() = 0;
+  // Returns the reader of the engine at GetVersion().
+  virtual StatusOr<const RowSource*> GetSource() = 0;
   // Returns whether the tree should get `size` more bytes of a long scan.
   virtual bool AdmitLongScan(size_t size) = 0;
   virtual void OfferFill(const PageFill& fill) = 0;

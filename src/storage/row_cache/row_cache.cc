@@ -14,7 +14,7 @@ constexpr size_t kPostedFillShare = 16;
 constexpr size_t kMaxPostedFillSize = 2 << 20;
 constexpr size_t kRecentWriteShare = 32;
 constexpr size_t kMaxRecentWriteSize = 8 << 20;
-// A fill with more changed keys is dropped, because each one takes a read of RocksDB on the loop.
+// A fill with more changed keys is dropped, because each one takes an engine read on the loop.
 constexpr size_t kMaxRepeatedWriteCount = 64;
 
 }  // namespace
@@ -27,14 +27,14 @@ class RowCache::Snapshot final : public PageReader {
         cache_reference_(cache->self_),
         version_(cache->version_++),
         write_status_(std::move(write_status)),
-        source_(cache->database_, cache->database_->GetSnapshot()) {}
+        source_(cache->create_snapshot_()) {}
 
  private:
   PageTree::Version GetVersion() const override { return version_; }
 
-  StatusOr<RocksDbReader*> GetSource() override {
+  StatusOr<const RowSource*> GetSource() override {
     TL_RETURN_IF_ERROR(write_status_);
-    return &source_;
+    return source_.get();
   }
 
   bool AdmitLongScan(size_t size) override { return cache_.AdmitLongScan(size); }
@@ -58,14 +58,16 @@ class RowCache::Snapshot final : public PageReader {
   const std::shared_ptr<RowCache*> cache_reference_;
   const PageTree::Version version_;
   const Status write_status_;
-  RocksDbReader source_;
+  const std::unique_ptr<RowSource> source_;
 };
 
-RowCache::RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mutations,
-                   const io::Environment& environment, size_t capacity)
+RowCache::RowCache(std::unique_ptr<RowSource> source,
+                   absl::AnyInvocable<std::unique_ptr<RowSource>()> create_snapshot,
+                   absl::AnyInvocable<Status()> write_mutations, const io::Environment& environment,
+                   size_t capacity)
     : PageReader(&pages_),
-      database_(database),
-      source_(database, nullptr),
+      source_(std::move(source)),
+      create_snapshot_(std::move(create_snapshot)),
       write_mutations_(std::move(write_mutations)),
       environment_(environment),
       pages_(capacity, environment.workers),
@@ -78,7 +80,7 @@ std::shared_ptr<RowReader> RowCache::CreateSnapshot() {
 void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
                               std::string_view encoded_key) {
   if (mutation.kind >= Mutation::Kind::kDeleteRange) {
-    pages_.DeleteRange({std::string(encoded_key), EncodeRocksDbRangeEnd(partition, mutation.value)},
+    pages_.DeleteRange({std::string(encoded_key), EncodeStoreRangeEnd(partition, mutation.value)},
                        version_);
     ForgetRecentWrites();
     return;
@@ -94,9 +96,9 @@ void RowCache::InvalidatePartition(PartitionId partition) {
   ForgetRecentWrites();
 }
 
-StatusOr<RocksDbReader*> RowCache::GetSource() {
+StatusOr<const RowSource*> RowCache::GetSource() {
   TL_RETURN_IF_ERROR(write_mutations_());
-  return &source_;
+  return source_.get();
 }
 
 bool RowCache::AdmitLongScan(size_t size) {
@@ -131,8 +133,7 @@ void RowCache::InstallSnapshotFill(const PageFill& fill, PageTree::Version snaps
   pages_.Fill(fill.range, fill.DecodeRows(), changed_keys.empty() ? snapshot_version : version_);
   std::string value;
   for (const std::string_view key : changed_keys) {
-    const StatusOr<bool> exists =
-        source_.Get(fill.partition, key.substr(kPartitionPrefixSize), ReadMode::kCacheOnly, &value);
+    const StatusOr<bool> exists = source_->Get(key, ReadMode::kCacheOnly, &value);
     if (!exists.ok()) {
       pages_.Evict(fill.range);
       return;

@@ -18,15 +18,17 @@
 
 namespace twinleaf::storage {
 
-// Reads the latest rows of a RocksDB database, and snapshots of them, through a write-through
+// Reads the latest rows of a storage engine, and snapshots of them, through a write-through
 // PageTree. It has the rows and ranges that were read, and the partitions that began empty here.
 // Used on the loop of its environment.
 class RowCache final : public PageReader {
  public:
-  // The owner reports every mutation of `database`, and may write it later: `write_mutations` must
-  // write all that have been reported.
-  RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mutations,
-           const io::Environment& environment, size_t capacity);
+  // The owner reports every mutation of `source`, and may write it later: `write_mutations` must
+  // write all that have been reported. `create_snapshot` returns the rows that have been written.
+  RowCache(std::unique_ptr<RowSource> source,
+           absl::AnyInvocable<std::unique_ptr<RowSource>()> create_snapshot,
+           absl::AnyInvocable<Status()> write_mutations, const io::Environment& environment,
+           size_t capacity);
   RowCache(const RowCache&) = delete;
   RowCache& operator=(const RowCache&) = delete;
   ~RowCache() override { *self_ = nullptr; }
@@ -34,7 +36,7 @@ class RowCache final : public PageReader {
   // See RowStore::CreateSnapshot().
   std::shared_ptr<RowReader> CreateSnapshot();
 
-  // `encoded_key` is the RocksDB key of `mutation.key`.
+  // `encoded_key` is the store key of `mutation.key`.
   void HandleMutation(PartitionId partition, const Mutation& mutation,
                       std::string_view encoded_key);
 
@@ -50,7 +52,7 @@ class RowCache final : public PageReader {
   };
 
   PageTree::Version GetVersion() const override { return version_; }
-  StatusOr<RocksDbReader*> GetSource() override;
+  StatusOr<const RowSource*> GetSource() override;
   bool AdmitLongScan(size_t size) override;  // Thread-safe.
   void OfferFill(const PageFill& fill) override;
   void OfferRow(PartitionId /*partition*/, const Cursor::Entry& row) override {
@@ -62,8 +64,8 @@ class RowCache final : public PageReader {
   void RecordWrite(PartitionId partition, std::string_view encoded_key);
   void ForgetRecentWrites();
 
-  rocksdb::DB* const database_;
-  RocksDbReader source_;
+  const std::unique_ptr<RowSource> source_;
+  absl::AnyInvocable<std::unique_ptr<RowSource>()> create_snapshot_;
   absl::AnyInvocable<Status()> write_mutations_;
   const io::Environment environment_;
 

@@ -167,12 +167,38 @@ def test_check_replicas_finds_damage_of_cached_rows(pair):
     assert "damaged" in (pair.directory / "leaf-0.log").read_text()
 
 
+def test_rebuild_changes_the_storage_engine_and_a_restart_does_not(pair, monkeypatch):
+    def get_engine(leaf):
+        return "lsm" if (pair.directory / leaf / "shard-0/rows/tables").exists() else "rocksdb"
+
+    insert_rows(pair, 0, 100)
+    old_engine = get_engine("leaf-0")
+    new_engine = "rocksdb" if old_engine == "lsm" else "lsm"
+    for leaf, engine, erases in [
+        ("leaf-1", new_engine, True),
+        ("leaf-0", new_engine, False),
+        ("leaf-1", old_engine, False),
+    ]:
+        monkeypatch.setenv("TWINLEAF_STORAGE_ENGINE", engine)
+        pair.kill_node(leaf)
+        if erases:
+            pair.erase_node(leaf)
+        pair.start_node(leaf)
+        wait_until(lambda: check_replicas(pair) == ["equal"] * PARTITION_COUNT, "equal copies")
+        pair.wait_until_redundant()
+        assert (get_engine("leaf-0"), get_engine("leaf-1")) == (old_engine, new_engine)
+    assert_repaired(pair, 100)
+
+
 def test_quarantine_keeps_the_files_of_an_earlier_one(pair):
     insert_rows(pair, 0, 100)
     leaf_directory = pair.directory / "leaf-0"
     for _ in range(2):
         pair.kill_node("leaf-0")
-        (leaf_directory / "shard-0/rows/CURRENT").write_text("damaged")
+        for path in (leaf_directory / "shard-0/rows").iterdir():
+            # Without this file, the one storage engine or the other cannot find its tables.
+            if path.name in ("CURRENT", "tables"):
+                path.write_text("damaged")
         with pytest.raises(RuntimeError):
             pair.start_node("leaf-0")
         pair.start_node("leaf-0")

@@ -145,6 +145,14 @@ class MemoryRowStore final : public CheckpointingRowStore {
     return std::make_shared<MemoryReader>(reader_);
   }
 
+  std::shared_ptr<RowReader> CreateUncachedSnapshot() override { return CreateSnapshot(); }
+
+  uint64_t EstimateSize(PartitionId /*partition*/, std::string_view /*first_key*/) const override {
+    return 0;
+  }
+  uint64_t GetStoredSize() const override { return 0; }
+  bool IsWriteBacklogged() const override { return false; }
+
   std::unique_ptr<storage::PartitionLoader> CreateLoader(PartitionId partition) override {
     return std::make_unique<Loader>(this, partition);
   }

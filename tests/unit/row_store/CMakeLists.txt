@@ -1,1 +1,1 @@
-twinleaf_add_test(row_store twinleaf_storage)
+twinleaf_add_test(row_store twinleaf_storage twinleaf_simulated_io)

@@ -1,4 +1,4 @@
-#include "storage/rocksdb/entry_tree.h"
+#include "storage/entry_tree.h"
 
 #include <gtest/gtest.h>
 
@@ -47,18 +47,22 @@ class EntryTreeTest : public testing::Test {
 
 TEST_F(EntryTreeTest, IteratesAndSeeksInKeyOrder) {
   EntryTree::Iterator iterator(&tree);
-  iterator.SeekBefore(nullptr);
+  const std::string max_key(30, '\xff');
+  const InternalKey limit(max_key, 0);
+  iterator.SeekBefore(limit);
   EXPECT_FALSE(iterator.is_valid());
+  const std::deque<std::string> replaced_entries = entries;
+  for (const std::string& entry : replaced_entries) tree.Insert(entry.data());
   for (const std::string& entry : entries) tree.Insert(entry.data());
 
   std::vector<const char*> visited;
-  for (iterator.SeekBefore(nullptr); iterator.is_valid(); iterator.Previous()) {
+  for (iterator.SeekBefore(limit); iterator.is_valid(); iterator.Previous()) {
     visited.push_back(iterator.entry());
   }
   std::ranges::reverse(visited);
   EXPECT_TRUE(visited == sorted_entries);
   for (size_t rank = 1; rank < kEntryCount; ++rank) {
-    iterator.SeekBefore(sorted_entries[rank]);
+    iterator.SeekBefore(InternalKey(sorted_entries[rank]));
     ASSERT_EQ(iterator.entry(), sorted_entries[rank - 1]);
     iterator.Next();
     ASSERT_EQ(iterator.entry(), sorted_entries[rank]);
@@ -80,7 +84,7 @@ TEST_F(EntryTreeTest, ReaderSeesAllEarlierInsertsWhileTheWriterContinues) {
     count = inserted_count;
     const size_t first_rank = random() % (kEntryCount - 200);
     EntryTree::Iterator iterator(&tree);
-    iterator.Seek(sorted_entries[first_rank]);
+    iterator.Seek(InternalKey(sorted_entries[first_rank]));
     for (size_t rank = first_rank; rank < first_rank + 200; ++rank) {
       const bool is_found = iterator.is_valid() && iterator.entry() == sorted_entries[rank];
       ASSERT_TRUE(is_found || insert_indexes[rank] >= count) << rank;

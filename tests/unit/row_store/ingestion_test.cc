@@ -2,21 +2,19 @@
 #include <unistd.h>
 
 #include <filesystem>
-#include <future>
 #include <map>
 #include <random>
 
 #include "access/sorted_run.h"
 #include "base/errors.h"
 #include "io/linux/linux_runtime.h"
-#include "storage/rocksdb/rocksdb_row_store.h"
 #include "storage/write_batch.h"
+#include "tests/unit/row_store/row_store_helpers.h"
 
 namespace twinleaf::storage {
 namespace {
 
 using access::LoadStage;
-using Rows = std::map<std::string, std::string>;
 
 constexpr PartitionId kPartition = 3;
 constexpr access::LoadId kLoadId = 7;
@@ -32,9 +30,10 @@ std::string MakeRangeBatch(Mutation::Kind kind) {
   return MakeBatch(kind, range.begin, range.end);
 }
 
-class IngestionTest : public testing::Test {
+class IngestionTest : public testing::TestWithParam<StorageEngine> {
  protected:
   void SetUp() override {
+    environment.loop = &loop;
     runtime.Start();
     Reopen();
   }
@@ -48,17 +47,19 @@ class IngestionTest : public testing::Test {
   // Loses everything since the last flush, as a crash does.
   void Reopen(size_t shard_count = 32) {
     store.reset();
-    store = RocksDbStoreFactory(8 << 20, shard_count).OpenStore(directory, environment).value();
+    store = CreateStoreFactory(GetParam(), &runtime.disk(), 8 << 20, shard_count)
+                ->OpenStore(directory, environment)
+                .value();
   }
 
   // Applies `log[lsn - 1]` as replication does, and returns whether it had to wait.
   bool ApplyRecord(Lsn lsn) {
-    const auto ingestion = std::make_shared<std::promise<void>>();
-    store->SetIngestionListener([ingestion] { ingestion->set_value(); });
+    const auto is_ingested = std::make_shared<bool>();
+    store->SetIngestionListener([is_ingested] { *is_ingested = true; });
     Status status = store->Apply(kPartition, {1, lsn}, log[lsn - 1]);
     const bool is_pending = HasErrorCode(status, errors::kIngestionPending);
     if (is_pending) {
-      ingestion->get_future().wait();
+      EXPECT_TRUE(loop.RunUntil([&] { return *is_ingested; }));
       status = store->Apply(kPartition, {1, lsn}, log[lsn - 1]);
     }
     EXPECT_EQ(status, OkStatus());
@@ -88,20 +89,25 @@ class IngestionTest : public testing::Test {
     Append(batch);
   }
 
+  Status WaitForResult(const std::optional<Status>& result) {
+    loop.RunUntil([&] { return result.has_value(); });
+    return result.value_or(MakeError(errors::kInternal, "the callback has not run"));
+  }
+
   Status Advance(LoadStage stage, bool writes_marker = true) {
     if (writes_marker) Append(MakeBatch(Mutation::Kind::kPut, MakeMarkerKey(kLoadId, stage)));
-    std::promise<Status> result;
+    std::optional<Status> result;
     store->AdvanceLoad(kPartition, kLoadId, stage, [&](const StatusOr<uint64_t>& count) {
       entry_count = count.value_or(0);
-      result.set_value(count.status());
+      result = count.status();
     });
-    return result.get_future().get();
+    return WaitForResult(result);
   }
 
   void Checkpoint() {
-    std::promise<Status> result;
-    store->Checkpoint([&](const Status& status) { result.set_value(status); });
-    ASSERT_EQ(result.get_future().get(), OkStatus());
+    std::optional<Status> result;
+    store->Checkpoint([&](const Status& status) { result = status; });
+    ASSERT_EQ(WaitForResult(result), OkStatus());
   }
 
   Rows ReadRows() {
@@ -112,6 +118,7 @@ class IngestionTest : public testing::Test {
     return rows;
   }
 
+  ManualLoop loop;
   io::LinuxRuntime runtime;
   io::Environment environment = runtime.CreateLoop("test", io::Runtime::Priority::kNormal);
   const std::string directory = "ingestion_test_" + std::to_string(getpid());
@@ -120,7 +127,9 @@ class IngestionTest : public testing::Test {
   uint64_t entry_count = 0;  // Reported by the latest Advance().
 };
 
-TEST_F(IngestionTest, ReportsOnlyTheEntriesThatItHasMerged) {
+INSTANTIATE_TEST_SUITE_P(Engines, IngestionTest, testing::ValuesIn(kStorageEngines));
+
+TEST_P(IngestionTest, ReportsOnlyTheEntriesThatItHasMerged) {
   AppendRun({{"idx1a", "1"}, {"idx2a", "1"}});
   ASSERT_EQ(Advance(LoadStage::kBuild), OkStatus());
   AppendRun({{"idx1b", "2"}});
@@ -128,7 +137,7 @@ TEST_F(IngestionTest, ReportsOnlyTheEntriesThatItHasMerged) {
   EXPECT_EQ(entry_count, 2);
 }
 
-TEST_F(IngestionTest, OnlyACommittedLoadUsesTheDiskReserve) {
+TEST_P(IngestionTest, OnlyACommittedLoadUsesTheDiskReserve) {
   Reopen(/*shard_count=*/1 << 30);  // Their reserve exceeds any disk.
   std::string value(2 << 20, '\0');
   std::ranges::generate(
@@ -139,17 +148,19 @@ TEST_F(IngestionTest, OnlyACommittedLoadUsesTheDiskReserve) {
   EXPECT_TRUE(ReadRows() == Rows({{"idx1a", value}, {"idx1b", value}}));
 }
 
-TEST_F(IngestionTest, ManySmallIndexesShareFiles) {
+TEST_P(IngestionTest, ManySmallIndexesShareFiles) {
   Rows expected;
   for (int index = 1000; index < 1200; ++index) expected[std::to_string(index) + "key"] = "1";
   AppendRun({expected.begin(), expected.end()});
+  const std::string path = GetParam() == StorageEngine::kLsm ? directory : directory + "/load";
+  const size_t original_file_count = environment.disk->ListDirectory(path)->size();
   ASSERT_EQ(Advance(LoadStage::kBuild), OkStatus());
-  EXPECT_LT(environment.disk->ListDirectory(directory + "/load")->size(), 10);
+  EXPECT_LT(environment.disk->ListDirectory(path)->size() - original_file_count, 10);
   Append(MakeRangeBatch(Mutation::Kind::kIngest));
   EXPECT_EQ(ReadRows(), expected);
 }
 
-TEST_F(IngestionTest, MergesRunsWithLongCommonPrefixes) {
+TEST_P(IngestionTest, MergesRunsWithLongCommonPrefixes) {
   std::mt19937_64 random(1);
   Rows expected;
   for (int run = 0; run < 40; ++run) {
@@ -169,7 +180,7 @@ TEST_F(IngestionTest, MergesRunsWithLongCommonPrefixes) {
   EXPECT_EQ(ReadRows(), expected);
 }
 
-TEST_F(IngestionTest, ReportsADuplicateInOneRunOrInTwo) {
+TEST_P(IngestionTest, ReportsADuplicateInOneRunOrInTwo) {
   const std::string long_value(200, 'v');
   for (const bool is_same_run : {false, true}) {
     AppendRun({{"idx0a", ""}, {"idx0k", long_value}, {is_same_run ? "idx0k" : "idx0m", ""}});
@@ -181,7 +192,7 @@ TEST_F(IngestionTest, ReportsADuplicateInOneRunOrInTwo) {
   }
 }
 
-TEST_F(IngestionTest, ReplacesCachedAbsence) {
+TEST_P(IngestionTest, ReplacesCachedAbsence) {
   AppendRun({{"idx0a", "1"}});
   std::string value;
   EXPECT_FALSE(*store->Get(kPartition, "idx0a", ReadMode::kBlocking, &value));
@@ -191,7 +202,7 @@ TEST_F(IngestionTest, ReplacesCachedAbsence) {
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "1"}}));
 }
 
-TEST_F(IngestionTest, RestartsBetweenTheIngestionAndItsRecord) {
+TEST_P(IngestionTest, RestartsBetweenTheIngestionAndItsRecord) {
   AppendRun({{"idx0a", "1"}});
   ASSERT_EQ(Advance(LoadStage::kIngest), OkStatus());
   Recover();
@@ -199,7 +210,7 @@ TEST_F(IngestionTest, RestartsBetweenTheIngestionAndItsRecord) {
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "1"}}));
 }
 
-TEST_F(IngestionTest, ReplayNeverDeletesAnIngestedRow) {
+TEST_P(IngestionTest, ReplayNeverDeletesAnIngestedRow) {
   AppendRun({{"idx0a", "new"}, {"idx0b", "new"}});
   Checkpoint();
   Append(MakeBatch(Mutation::Kind::kPut, "idx0a", "old"));
@@ -210,9 +221,11 @@ TEST_F(IngestionTest, ReplayNeverDeletesAnIngestedRow) {
   Recover();
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "new"}}));
 
-  // A loader flushes the deletion of the runs without a checkpoint.
+  // Replacing a copy flushes the deletion of the runs without a checkpoint.
+  ASSERT_EQ(store->Apply(kPartition + 1, {1, 1}, ""), OkStatus());
   auto loader = store->CreateLoader(kPartition + 1);
   ASSERT_EQ(loader->Finish({}, {1, 1}), OkStatus());
+  ASSERT_EQ(store->DropPartition(kPartition + 1), OkStatus());
   ASSERT_EQ(loader->Publish(), OkStatus());
   loader.reset();
   Recover();

@@ -130,7 +130,7 @@ TEST_F(SpaceReclaimerTest, KeepsADeletionWhoseRowIsInTheNextFile) {
   ASSERT_TRUE(WaitForFileSize(kRowCount * value.size() / 3));
 
   RocksDbReader reader(database.get(), nullptr);
-  const auto rows = reader.ScanEncodedRange(all_keys, ScanDirection::kForward, ReadMode::kBlocking);
+  const auto rows = reader.Scan(all_keys, ScanDirection::kForward, ReadMode::kBlocking);
   ASSERT_TRUE(rows->Next());
   EXPECT_EQ(rows->key(), MakeKey(kDeletedRowCount));
 }

@@ -1,12 +1,11 @@
-#ifndef TWINLEAF_STORAGE_ROCKSDB_STORE_SALVAGE_H_
-#define TWINLEAF_STORAGE_ROCKSDB_STORE_SALVAGE_H_
+#ifndef TWINLEAF_STORAGE_STORE_SALVAGE_H_
+#define TWINLEAF_STORAGE_STORE_SALVAGE_H_
 
-#include <rocksdb/db.h>
-
+#include <set>
 #include <string>
 
 #include "io/disk.h"
-#include "storage/row_store.h"
+#include "storage/row_source.h"
 
 // Keeps what is intact in a damaged store. All functions block.
 namespace twinleaf::storage {
@@ -16,9 +15,10 @@ namespace twinleaf::storage {
 Status QuarantineDirectory(io::Disk& disk, const std::string& directory);
 bool HasQuarantinedDirectory(io::Disk& disk, const std::string& directory);
 
-// Copies each partition whose checkpoint and rows can all be read from `source` to `target`.
-Status CopyIntactPartitions(rocksdb::DB& source, RowStore& target);
+// Copies each of `partitions` whose checkpoint and rows can all be read from `source` to `target`.
+Status CopyIntactPartitions(const RowSource& source, const std::set<PartitionId>& partitions,
+                            RowStore& target);
 
 }  // namespace twinleaf::storage
 
-#endif  // TWINLEAF_STORAGE_ROCKSDB_STORE_SALVAGE_H_
+#endif  // TWINLEAF_STORAGE_STORE_SALVAGE_H_

@@ -1,4 +1,4 @@
-#include "storage/rocksdb/entry_tree.h"
+#include "storage/entry_tree.h"
 
 #include <algorithm>
 #include <cstring>
@@ -29,28 +29,18 @@ class Shared {
   std::atomic<T> value_{};
 };
 
-struct InternalKey {
-  explicit InternalKey(const char* entry) {
-    ByteReader reader({entry, kMaxVarint32Size});
-    const size_t size = reader.ReadVarint() - sizeof(sequence);
-    user_key = {reader.remaining().data(), size};
-    std::memcpy(&sequence, user_key.data() + size, sizeof(sequence));
-  }
-
-  bool IsBefore(const InternalKey& other) const {
-    const int order = user_key.compare(other.user_key);
-    return order != 0 ? order < 0 : sequence > other.sequence;
-  }
-
-  std::string_view user_key;
-  uint64_t sequence = 0;
-};
-
 }  // namespace
+
+InternalKey::InternalKey(const char* entry) {
+  ByteReader reader({entry, kMaxVarint32Size});
+  const size_t size = reader.ReadVarint() - sizeof(sequence);
+  user_key = {reader.remaining().data(), size};
+  std::memcpy(&sequence, user_key.data() + size, sizeof(sequence));
+}
 
 // A search key. Its prefix is the start of the user key, padded with zeros, as big-endian words.
 struct EntryTree::Key {
-  explicit Key(const char* entry) : internal_key(entry) {
+  explicit Key(const InternalKey& key) : internal_key(key) {
     internal_key.user_key.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
     for (uint64_t& word : prefix) word = __builtin_bswap64(word);
   }
@@ -66,6 +56,13 @@ struct EntryTree::Slot {
       if (const uint64_t word = prefix[i].get(); word != key.prefix[i]) return word < key.prefix[i];
     }
     return InternalKey(entry.get()).IsBefore(key.internal_key);
+  }
+
+  bool IsEqual(const Key& key) const {
+    for (size_t i = 0; i < kPrefixWordCount; ++i) {
+      if (prefix[i].get() != key.prefix[i]) return false;
+    }
+    return InternalKey(entry.get()) == key.internal_key;
   }
 
   void CopyFrom(const Slot& other) {
@@ -94,6 +91,10 @@ struct EntryTree::Node {
     return first;
   }
 
+  bool HasKeyAt(size_t index, const Key& key) const {
+    return index < count.get() && slots[index].IsEqual(key);
+  }
+
   // Shifts the slots from `index` on. The caller fills the slot and then raises the count.
   Slot& OpenSlot(size_t index) {
     for (size_t i = count.get(); i > index; --i) slots[i].CopyFrom(slots[i - 1]);
@@ -117,7 +118,7 @@ struct EntryTree::InnerNode : Node {
 };
 
 EntryTree::EntryTree(absl::AnyInvocable<char*(size_t)> allocate)
-    : allocate_(std::move(allocate)), first_leaf_(CreateNode<Node>(0)), root_(first_leaf_) {}
+    : allocate_(std::move(allocate)), root_(CreateNode<Node>(0)) {}
 
 template <typename NodeType>
 NodeType* EntryTree::CreateNode(uint32_t height) {
@@ -129,7 +130,7 @@ NodeType* EntryTree::CreateNode(uint32_t height) {
 }
 
 void EntryTree::Insert(const char* entry) {
-  const Key key(entry);
+  const Key key{InternalKey(entry)};
   const uint64_t version = version_.load(std::memory_order_relaxed);
   version_.store(version + 1, std::memory_order_relaxed);
 
@@ -145,16 +146,21 @@ void EntryTree::Insert(const char* entry) {
   while (node->height > 0) {
     auto& parent = static_cast<InnerNode&>(*node);
     size_t index = parent.FindChild(key);
+    if (parent.HasKeyAt(index + 1, key)) ++index;
     if (parent.children[index].get()->is_full()) {
       SplitChild(parent, index);
-      if (parent.slots[index + 1].IsBefore(key)) ++index;
+      if (parent.slots[index + 1].IsBefore(key) || parent.HasKeyAt(index + 1, key)) ++index;
     }
     node = parent.children[index].get();
   }
-  Slot& slot = node->OpenSlot(node->FindLowerBound(key, 0));
-  for (size_t i = 0; i < kPrefixWordCount; ++i) slot.prefix[i].set(key.prefix[i]);
-  slot.entry.set(entry);
-  node->count.set(node->count.get() + 1);
+  if (const size_t index = node->FindLowerBound(key, 0); node->HasKeyAt(index, key)) {
+    node->slots[index].entry.set(entry);
+  } else {
+    Slot& slot = node->OpenSlot(index);
+    for (size_t i = 0; i < kPrefixWordCount; ++i) slot.prefix[i].set(key.prefix[i]);
+    slot.entry.set(entry);
+    node->count.set(node->count.get() + 1);
+  }
 
   version_.store(version + 2, std::memory_order_release);
 }
@@ -194,17 +200,19 @@ void EntryTree::ReadConsistently(Function read) const {
   }
 }
 
-void EntryTree::Iterator::Seek(const char* target) {
-  LoadLeafBefore(target);
+void EntryTree::Iterator::Seek(const InternalKey& target) {
+  LoadLeafBefore(&target);
   if (!is_valid()) LoadLeaf(next_leaf_);
 }
 
-void EntryTree::Iterator::SeekBefore(const char* target) {
+void EntryTree::Iterator::SeekBefore(const InternalKey& target) { MoveBefore(&target); }
+
+void EntryTree::Iterator::SeekToLast() { MoveBefore(nullptr); }
+
+void EntryTree::Iterator::MoveBefore(const InternalKey* target) {
   LoadLeafBefore(target);
   index_ = index_ > 0 ? index_ - 1 : entry_count_;
 }
-
-void EntryTree::Iterator::SeekToFirst() { LoadLeaf(tree_->first_leaf_); }
 
 void EntryTree::Iterator::Next() {
   if (++index_ == entry_count_) LoadLeaf(next_leaf_);
@@ -214,13 +222,13 @@ void EntryTree::Iterator::Previous() {
   if (index_ > 0) {
     --index_;
   } else {
-    SeekBefore(entry());
+    SeekBefore(InternalKey(entry()));
   }
 }
 
 // Loads the leaf with the last entry before `target`, and moves to the position after that entry.
-void EntryTree::Iterator::LoadLeafBefore(const char* target) {
-  const std::optional<Key> key = target != nullptr ? std::optional(Key(target)) : std::nullopt;
+void EntryTree::Iterator::LoadLeafBefore(const InternalKey* target) {
+  const std::optional<Key> key = target != nullptr ? std::optional(Key(*target)) : std::nullopt;
   tree_->ReadConsistently([&] {
     const Node* node = tree_->root_.load(std::memory_order_acquire);
     while (node->height > 0) {

@@ -1,7 +1,8 @@
-#include "storage/rocksdb/rocksdb_row_store.h"
+// The contract of a RowStore, which every storage engine must fulfil.
+
+#include "storage/row_store.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -13,15 +14,14 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
-#include <mutex>
 #include <random>
 #include <thread>
 
 #include "base/errors.h"
-#include "io/linux/file_descriptor.h"
 #include "io/linux/linux_runtime.h"
 #include "storage/rocksdb/table_files.h"
 #include "storage/write_batch.h"
+#include "tests/unit/row_store/row_store_helpers.h"
 
 static std::atomic<bool> is_disk_unreadable = false;
 
@@ -37,54 +37,12 @@ ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_t offset, i
 namespace twinleaf::storage {
 namespace {
 
-using Rows = std::map<std::string, std::string>;
-
 const std::string kMetadataKey("\0m", 2);
 
-std::string MakePut(std::string_view key, std::string_view value) {
-  std::string batch;
-  AppendMutation({Mutation::Kind::kPut, key, value}, &batch);
-  return batch;
-}
-
-Rows ReadRows(RowReader& reader, PartitionId partition, const KeyRange& range = {},
-              ScanDirection direction = ScanDirection::kForward, size_t limit = SIZE_MAX) {
-  Rows rows;
-  const auto cursor = reader.Scan(partition, range, direction, ReadMode::kBlocking);
-  while (rows.size() < limit && cursor->Next()) {
-    const auto row = rows.emplace(cursor->key(), cursor->value()).first;
-    EXPECT_EQ(row, direction == ScanDirection::kForward ? std::prev(rows.end()) : rows.begin());
-  }
-  EXPECT_EQ(cursor->status(), OkStatus());
-  return rows;
-}
-
-// Makes the test's thread the store's loop.
-class ManualLoop final : public io::EventLoop {
- public:
-  void Post(Task task) override {
-    const std::lock_guard lock(mutex_);
-    tasks_.push_back(std::move(task));
-  }
-  void Defer(Task task) override { Post(std::move(task)); }
-  void DeferFlush(Task task) override { Post(std::move(task)); }
-  TimerId StartTimer(Duration, Task) override { return 1; }
-  void CancelTimer(TimerId) override {}
-
-  void RunPostedTasks() {
-    std::unique_lock lock(mutex_);
-    std::vector<Task> tasks = std::exchange(tasks_, {});
-    lock.unlock();
-    for (Task& task : tasks) task();
-  }
-
- private:
-  std::mutex mutex_;
-  std::vector<Task> tasks_;
-};
-
-class RocksDbRowStoreTest : public testing::Test {
+class RowStoreFixture : public testing::Test {
  protected:
+  virtual StorageEngine GetEngine() const = 0;
+
   void SetUp() override {
     environment.loop = &loop;
     runtime.Start();
@@ -99,10 +57,20 @@ class RocksDbRowStoreTest : public testing::Test {
     }
   }
 
+  StatusOr<std::unique_ptr<RowStore>> OpenStore(StorageEngine engine, size_t shard_count = 16) {
+    return CreateStoreFactory(engine, &runtime.disk(), 32 << 20, shard_count)
+        ->OpenStore(directory, environment);
+  }
+
+  // Returns the file without which the engine cannot find its tables.
+  std::string GetRootFileName() const {
+    return GetEngine() == StorageEngine::kLsm ? "tables" : "CURRENT";
+  }
+
   // Loses everything since the last flush, as a crash does, and starts with a cold cache.
   void Reopen() {
     store.reset();
-    store = RocksDbStoreFactory(32 << 20, 16).OpenStore(directory, environment).value();
+    store = OpenStore(GetEngine()).value();
   }
 
   void Checkpoint() { ASSERT_EQ(TryCheckpoint(), OkStatus()); }
@@ -160,14 +128,6 @@ class RocksDbRowStoreTest : public testing::Test {
     return paths;
   }
 
-  // Removes the files from the operating system's cache.
-  void EvictFiles() {
-    for (const auto& file : std::filesystem::directory_iterator(directory)) {
-      const io::FileDescriptor descriptor(open(file.path().c_str(), O_RDONLY));
-      posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
-    }
-  }
-
   // Returns whether the table files shrink to `max_size` bytes within a minute.
   bool WaitForFileSize(size_t max_size) {
     for (int attempt = 0; attempt < 6000; ++attempt) {
@@ -178,6 +138,7 @@ class RocksDbRowStoreTest : public testing::Test {
         size += error ? 0 : file_size;
       }
       if (size <= max_size) return true;
+      loop.RunPostedTasks();
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
     return false;
@@ -191,7 +152,68 @@ class RocksDbRowStoreTest : public testing::Test {
   Lsn last_lsn = 0;
 };
 
-TEST_F(RocksDbRowStoreTest, RestartsAtTheCheckpoint) {
+class RowStoreTest : public RowStoreFixture, public testing::WithParamInterface<StorageEngine> {
+ protected:
+  StorageEngine GetEngine() const override { return GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Engines, RowStoreTest, testing::ValuesIn(kStorageEngines));
+
+TEST_P(RowStoreTest, DirectoryNamesItsEngineAndTheOtherOneRefusesIt) {
+  Apply(1, MakePut("a", "1"));
+  Checkpoint();
+  store.reset();
+  EXPECT_EQ(DetectStorageEngine(runtime.disk(), directory + "/absent"), std::nullopt);
+  EXPECT_EQ(DetectStorageEngine(runtime.disk(), directory), GetEngine());
+  const StorageEngine other_engine =
+      GetEngine() == StorageEngine::kLsm ? StorageEngine::kRocksDb : StorageEngine::kLsm;
+  EXPECT_TRUE(HasErrorCode(OpenStore(other_engine).status(), errors::kUnsupported));
+  std::filesystem::remove(directory + "/format");
+  EXPECT_EQ(DetectStorageEngine(runtime.disk(), directory), GetEngine());
+  Reopen();
+  EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}}));
+}
+
+TEST_P(RowStoreTest, FlushUsesTheDiskReserveAndANewCopyDoesNot) {
+  EXPECT_FALSE(store->IsDiskNearlyFull());
+  EXPECT_GT(store->GetFreeDiskSize(), 0);
+  store.reset();
+  store =
+      OpenStore(GetEngine(), /*shard_count=*/1 << 30).value();  // Their reserve exceeds any disk.
+  EXPECT_TRUE(store->IsDiskNearlyFull());
+  EXPECT_EQ(store->GetFreeDiskSize(), 0);
+  Apply(1, MakeLargeRows("old", 100));
+  Checkpoint();
+  EXPECT_NEAR(store->GetStoredSize(), 410'000, 20'000);
+  EXPECT_NEAR(store->EstimateSize(1, ""), 410'000, 20'000);
+  auto loader = store->CreateLoader(1);
+  Status status = loader->AddRows(MakeLargeRows("new", 1000));
+  if (status.ok()) status = loader->Finish({}, {4, 40});
+  EXPECT_TRUE(HasErrorCode(status, errors::kNoSpaceForCopy)) << status;
+  loader.reset();
+  Reopen();
+  EXPECT_EQ(ReadRows(*store, 1).size(), 100);
+}
+
+TEST_P(RowStoreTest, EarlierDropDoesNotDeleteANewCopy) {
+  for (const bool drops_before_loader : {false, true}) {
+    Apply(1, MakePut("old", "1"));
+    ASSERT_EQ(drops_before_loader ? store->DropPartition(1) : OkStatus(), OkStatus());
+    auto loader = store->CreateLoader(1);
+    ASSERT_EQ(store->DropPartition(1), OkStatus());
+    ASSERT_EQ(loader->AddRows(MakePut("new", "1")), OkStatus());
+    ASSERT_EQ(loader->Finish({}, {4, 40}), OkStatus());
+    ASSERT_EQ(store->DropPartition(1), OkStatus());
+    ASSERT_EQ(loader->Publish(), OkStatus());
+    loader.reset();
+    store->InstallPartition(1, {}, {4, 40});
+    Checkpoint();
+    Reopen();
+    EXPECT_EQ(ReadRows(*store, 1), (Rows{{"new", "1"}}));
+  }
+}
+
+TEST_P(RowStoreTest, RestartsAtTheCheckpoint) {
   Apply(3, MakePut("a", "1") + MakePut(kMetadataKey, "x"));
   Checkpoint();
   Apply(3, MakePut("b", "2") + MakePut(kMetadataKey, "y"));
@@ -201,7 +223,7 @@ TEST_F(RocksDbRowStoreTest, RestartsAtTheCheckpoint) {
   EXPECT_EQ(ReadRows(*store, 3), (Rows{{"a", "1"}}));
 }
 
-TEST_F(RocksDbRowStoreTest, CheckpointFailsWithAnErrorIfNoFileCanGrow) {
+TEST_P(RowStoreTest, CheckpointFailsWithAnErrorIfNoFileCanGrow) {
   Apply(3, MakePut("a", "1"));
   rlimit original_limit{};
   ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
@@ -215,7 +237,7 @@ TEST_F(RocksDbRowStoreTest, CheckpointFailsWithAnErrorIfNoFileCanGrow) {
   EXPECT_FALSE(status.ok());
 }
 
-TEST_F(RocksDbRowStoreTest, CacheOnlyReadNeverGuesses) {
+TEST_P(RowStoreTest, CacheOnlyReadNeverGuesses) {
   for (int i = 0; i < 5000; ++i)
     Apply(1, MakePut("key" + std::to_string(i), std::string(100, 'v')));
   Apply(1, MakePut("empty", ""));
@@ -235,7 +257,7 @@ TEST_F(RocksDbRowStoreTest, CacheOnlyReadNeverGuesses) {
   }
 }
 
-TEST_F(RocksDbRowStoreTest, NonBlockingReadTakesALimitedNumberOfCachedBlocks) {
+TEST_P(RowStoreTest, NonBlockingReadTakesALimitedNumberOfCachedBlocks) {
   Apply(1, MakeLargeRows("key", 200));
   Checkpoint();
   Reopen();
@@ -251,7 +273,7 @@ TEST_F(RocksDbRowStoreTest, NonBlockingReadTakesALimitedNumberOfCachedBlocks) {
   EXPECT_FALSE(missing_block.has_value());
 }
 
-TEST_F(RocksDbRowStoreTest, LoaderReplacesOnePartitionDurably) {
+TEST_P(RowStoreTest, LoaderReplacesOnePartitionDurably) {
   Apply(1, MakePut("old", "1"));
   Apply(2, MakePut("other", "2"));
   std::string value;
@@ -263,6 +285,12 @@ TEST_F(RocksDbRowStoreTest, LoaderReplacesOnePartitionDurably) {
   EXPECT_EQ(store->GetAppliedPositions().at(1), (LogPosition{4, 40}));
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}, {"b", "2"}}));
 }
+
+// For a fault of RocksDB. A snapshot of the LSM engine keeps the files that this test waits for.
+class RocksDbRowStoreTest : public RowStoreFixture {
+ protected:
+  StorageEngine GetEngine() const override { return StorageEngine::kRocksDb; }
+};
 
 TEST_F(RocksDbRowStoreTest, CompactionKeepsLoadedRowsUnderASnapshotFromBeforeTheFirstWrite) {
   LoadPartition(1, MakePut("a", "1") + MakePut("z", "2"), {1, 0});
@@ -281,7 +309,7 @@ TEST_F(RocksDbRowStoreTest, CompactionKeepsLoadedRowsUnderASnapshotFromBeforeThe
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}, {"m", "3"}, {"z", "2"}}));
 }
 
-TEST_F(RocksDbRowStoreTest, UnfinishedLoaderKeepsTheOldCopy) {
+TEST_P(RowStoreTest, UnfinishedLoaderKeepsTheOldCopy) {
   Apply(1, MakePut("old", "1"));
   ASSERT_EQ(store->CreateLoader(1)->AddRows(MakePut("abandoned", "1")), OkStatus());
   Checkpoint();
@@ -291,7 +319,7 @@ TEST_F(RocksDbRowStoreTest, UnfinishedLoaderKeepsTheOldCopy) {
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"installed", "1"}}));
 }
 
-TEST_F(RocksDbRowStoreTest, RestartPublishesAFinishedCopyOnce) {
+TEST_P(RowStoreTest, RestartPublishesAFinishedCopyOnce) {
   for (const bool drops_old_copy : {false, true}) {
     Apply(1, MakePut("old", "1"));
     auto loader = store->CreateLoader(1);
@@ -310,14 +338,17 @@ TEST_F(RocksDbRowStoreTest, RestartPublishesAFinishedCopyOnce) {
   }
 }
 
-TEST_F(RocksDbRowStoreTest, UncachedSnapshotFindsDamageBehindTheCaches) {
+TEST_P(RowStoreTest, UncachedSnapshotFindsDamageBehindTheCaches) {
   Apply(1, MakeLargeRows("key", 20));
   Checkpoint();
   Reopen();
   const Rows rows = ReadRows(*store, 1);
   EXPECT_EQ(ReadRows(*store->CreateUncachedSnapshot(), 1), rows);
   DamageFile(ListTableFiles().back(), 40'000);
-  EXPECT_EQ(ReadRows(*store->CreateSnapshot(), 1), rows);
+  // These rows are too large for the row cache, and only RocksDB caches data blocks.
+  if (GetEngine() == StorageEngine::kRocksDb) {
+    EXPECT_EQ(ReadRows(*store->CreateSnapshot(), 1), rows);
+  }
   const std::shared_ptr<RowReader> snapshot = store->CreateUncachedSnapshot();
   const auto cursor = snapshot->Scan(1, {}, ScanDirection::kForward, ReadMode::kBlocking);
   while (cursor->Next()) EXPECT_EQ(cursor->value(), rows.at(std::string(cursor->key())));
@@ -333,7 +364,7 @@ TEST(TableFileTest, UnreadableSectorCountsAsDamage) {
   EXPECT_TRUE(file->Read(0, 1, &result, &byte).IsCorruption());
 }
 
-TEST_F(RocksDbRowStoreTest, DamagedCheckpointCostsOnlyItsPartitionAndNoFile) {
+TEST_P(RowStoreTest, DamagedCheckpointCostsOnlyItsPartitionAndNoFile) {
   Apply(2, MakePut("kept", "1") + MakePut(kMetadataKey, "x"));
   Checkpoint();
   for (int round = 0; round < 2; ++round) {
@@ -346,36 +377,34 @@ TEST_F(RocksDbRowStoreTest, DamagedCheckpointCostsOnlyItsPartitionAndNoFile) {
     EXPECT_EQ(store->GetMetadata(2).at(kMetadataKey), "x");
     EXPECT_EQ(ReadRows(*store, 2), (Rows{{"kept", "1"}}));
   }
-  EXPECT_TRUE(std::filesystem::exists(directory + ".damaged/CURRENT"));
-  EXPECT_TRUE(std::filesystem::exists(directory + ".damaged-2/CURRENT"));
+  EXPECT_TRUE(std::filesystem::exists(directory + ".damaged/" + GetRootFileName()));
+  EXPECT_TRUE(std::filesystem::exists(directory + ".damaged-2/" + GetRootFileName()));
 }
 
-TEST_F(RocksDbRowStoreTest, StartOnAnUnreadableDiskGivesUpNoCopy) {
+TEST_P(RowStoreTest, StartOnAnUnreadableDiskGivesUpNoCopy) {
   Apply(1, MakePut("a", "1"));
   Checkpoint();
   store.reset();
   is_disk_unreadable = true;
-  const Status status =
-      RocksDbStoreFactory(32 << 20, 16).OpenStore(directory, environment).status();
+  const Status status = OpenStore(GetEngine()).status();
   is_disk_unreadable = false;
   EXPECT_TRUE(HasErrorCode(status, errors::kIo));
   Reopen();
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}}));
 }
 
-TEST_F(RocksDbRowStoreTest, MissingCurrentFileCostsNoTableFile) {
+TEST_P(RowStoreTest, MissingRootFileCostsNoTableFile) {
   Apply(1, MakePut("a", "1"));
   Checkpoint();
   store.reset();
   const auto files = ListTableFiles();
-  std::filesystem::remove(directory + "/CURRENT");
-  const Status status =
-      RocksDbStoreFactory(32 << 20, 16).OpenStore(directory, environment).status();
+  std::filesystem::remove(directory + "/" + GetRootFileName());
+  const Status status = OpenStore(GetEngine()).status();
   EXPECT_TRUE(HasErrorCode(status, errors::kCorruption));
   EXPECT_EQ(ListTableFiles(), files);
 }
 
-TEST_F(RocksDbRowStoreTest, ReadsMoreTableFilesThanTheProcessHasDescriptors) {
+TEST_P(RowStoreTest, ReadsMoreTableFilesThanTheProcessHasDescriptors) {
   constexpr PartitionId kPartitionCount = 100;
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     LoadPartition(partition, MakePut("a", "1"), {1, 1});
@@ -393,7 +422,7 @@ TEST_F(RocksDbRowStoreTest, ReadsMoreTableFilesThanTheProcessHasDescriptors) {
   }
 }
 
-TEST_F(RocksDbRowStoreTest, DeletedRangeFreesItsFilesWithoutALaterWrite) {
+TEST_P(RowStoreTest, DeletedRangeFreesItsFilesWithoutALaterWrite) {
   Apply(1, MakeLargeRows("dropped", 500));
   Checkpoint();
   std::string deletion;
@@ -402,7 +431,7 @@ TEST_F(RocksDbRowStoreTest, DeletedRangeFreesItsFilesWithoutALaterWrite) {
   EXPECT_TRUE(WaitForFileSize(100'000));
 }
 
-TEST_F(RocksDbRowStoreTest, DeletedRangeFreesItsFilesAfterItsLastSnapshot) {
+TEST_P(RowStoreTest, DeletedRangeFreesItsFilesAfterItsLastSnapshot) {
   Apply(1, MakeLargeRows("dropped", 2000) + MakePut("kept", "1"));
   Apply(2, MakeLargeRows("moved", 2000));
   Checkpoint();
@@ -421,7 +450,7 @@ TEST_F(RocksDbRowStoreTest, DeletedRangeFreesItsFilesAfterItsLastSnapshot) {
   EXPECT_FALSE(store->GetAppliedPositions().contains(2));
 }
 
-TEST_F(RocksDbRowStoreTest, RestartFreesTheFilesOfAnEarlierDeletion) {
+TEST_P(RowStoreTest, RestartFreesTheFilesOfAnEarlierDeletion) {
   Apply(2, MakeLargeRows("moved", 2000));
   Checkpoint();
   {
@@ -433,7 +462,7 @@ TEST_F(RocksDbRowStoreTest, RestartFreesTheFilesOfAnEarlierDeletion) {
   EXPECT_TRUE(WaitForFileSize(100'000));
 }
 
-TEST_F(RocksDbRowStoreTest, ScanPassesALongRunOfDeletionsOnlyOnce) {
+TEST_P(RowStoreTest, ScanPassesALongRunOfDeletionsOnlyOnce) {
   Apply(1, MakePut("z", "1"));
   Checkpoint();
   Reopen();
@@ -452,7 +481,7 @@ TEST_F(RocksDbRowStoreTest, ScanPassesALongRunOfDeletionsOnlyOnce) {
   EXPECT_TRUE(has_cached_row());
 }
 
-TEST_F(RocksDbRowStoreTest, LongScanOfASnapshotFillsTheCache) {
+TEST_P(RowStoreTest, LongScanOfASnapshotFillsTheCache) {
   for (int i = 0; i < 1000; ++i) Apply(1, MakePut("key" + std::to_string(i), "old"));
   Checkpoint();
   Reopen();
@@ -468,7 +497,7 @@ TEST_F(RocksDbRowStoreTest, LongScanOfASnapshotFillsTheCache) {
   EXPECT_EQ(rows.size(), 1001);
 }
 
-TEST_F(RocksDbRowStoreTest, SnapshotOnAnotherThreadIgnoresLaterWrites) {
+TEST_P(RowStoreTest, SnapshotOnAnotherThreadIgnoresLaterWrites) {
   std::mt19937_64 random(1);
   Rows rows;
   const auto write_row = [&] {
@@ -500,7 +529,8 @@ TEST_F(RocksDbRowStoreTest, SnapshotOnAnotherThreadIgnoresLaterWrites) {
 }
 
 // Compares the store and its snapshots with ordered maps, under random operations.
-class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamInterface<int> {
+class RowStoreModelTest : public RowStoreFixture,
+                          public testing::WithParamInterface<std::tuple<StorageEngine, int>> {
  protected:
   static constexpr PartitionId kPartitionCount = 2;
   static constexpr std::string_view kIntegerPartHead = "indx\x82";
@@ -512,7 +542,9 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
     Partitions expected;
   };
 
-  bool HasPrefixes() const { return GetParam() >= 6; }
+  StorageEngine GetEngine() const override { return std::get<StorageEngine>(GetParam()); }
+  static int GetSeed() { return std::get<int>(GetParam()); }
+  bool HasPrefixes() const { return GetSeed() >= 6; }
 
   KeyRange MakeDigitRange(const std::string& key, size_t digit_count) const {
     return MakePrefixRange(
@@ -521,15 +553,15 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
 
   // Depending on the seed, the rows fit into the cache or not, and some keys are very long.
   std::string DrawKey() {
-    std::string key = std::to_string(random() % (GetParam() % 2 == 0 ? 1500 : 9000));
+    std::string key = std::to_string(random() % (GetSeed() % 2 == 0 ? 1500 : 9000));
     // An index, and an integer key part of the first two digits, so that the key has a prefix.
     if (HasPrefixes()) key.insert(0, kIntegerPartHead);
-    if (GetParam() % 3 == 0 && random() % 8 == 0) key.append(random() % 260, '\0');
+    if (GetSeed() % 3 == 0 && random() % 8 == 0) key.append(random() % 260, '\0');
     return key;
   }
 
   std::string DrawValue() {
-    const size_t max_size = GetParam() % 4 == 1 && random() % 30 == 0 ? 5000 : 200;
+    const size_t max_size = GetSeed() % 4 == 1 && random() % 30 == 0 ? 5000 : 200;
     return std::to_string(random()) + std::string(random() % max_size, 'v');
   }
 
@@ -633,7 +665,7 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
     } else if (action < 19900) {
       loop.RunPostedTasks();
     } else if (action < 19960) {
-      EvictFiles();
+      EvictFiles(directory);
       snapshots[random() % snapshots.size()] = {store->CreateSnapshot(), expected};
     } else if (action < 19994) {
       snapshots[random() % snapshots.size()] = {};
@@ -649,10 +681,10 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
 
   void TearDown() override {
     snapshots = {};
-    RocksDbRowStoreTest::TearDown();
+    RowStoreFixture::TearDown();
   }
 
-  std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
+  std::mt19937_64 random{static_cast<uint64_t>(GetSeed())};
   bool is_non_blocking = false;
   Partitions expected;
   std::array<Snapshot, 2> snapshots;
@@ -665,7 +697,13 @@ TEST_P(RowStoreModelTest, AgreesWithOrderedMaps) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RowStoreModelTest, testing::Range(0, 10));
+INSTANTIATE_TEST_SUITE_P(RocksDb, RowStoreModelTest,
+                         testing::Combine(testing::Values(StorageEngine::kRocksDb),
+                                          testing::Range(0, 10)));
+// The row cache is the same, and the tree has a model test of its own.
+INSTANTIATE_TEST_SUITE_P(Lsm, RowStoreModelTest,
+                         testing::Combine(testing::Values(StorageEngine::kLsm),
+                                          testing::Values(0, 9)));
 
 }  // namespace
 }  // namespace twinleaf::storage

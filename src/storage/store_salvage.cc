@@ -1,33 +1,31 @@
-#include "storage/rocksdb/store_salvage.h"
+#include "storage/store_salvage.h"
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <utility>
-#include <vector>
 
 #include "base/errors.h"
 #include "storage/checkpointing_row_store.h"
-#include "storage/rocksdb/rocksdb_reader.h"
 
 namespace twinleaf::storage {
 namespace {
 
 constexpr char kQuarantineSuffix[] = ".damaged";
 
-Status CopyPartition(RocksDbReader& source, PartitionId partition, RowStore& target) {
+Status CopyPartition(const RowSource& source, PartitionId partition, RowStore& target) {
   std::string state;
-  TL_ASSIGN_OR_RETURN(const bool exists, source.Get(partition, CheckpointingRowStore::kStateKey,
-                                                    ReadMode::kBlocking, &state));
+  TL_ASSIGN_OR_RETURN(const bool exists,
+                      source.Get(EncodeStoreKey(partition, CheckpointingRowStore::kStateKey),
+                                 ReadMode::kBlocking, &state));
   if (!exists) return OkStatus();
   Metadata metadata;
   TL_ASSIGN_OR_RETURN(const LogPosition position,
                       CheckpointingRowStore::DecodeState(partition, state, &metadata));
   const std::unique_ptr<PartitionLoader> loader = target.CreateLoader(partition);
   const std::unique_ptr<Cursor> rows =
-      source.ScanEncodedRange({EncodeRocksDbKey(partition, CheckpointingRowStore::kFirstRowKey),
-                               EncodeRocksDbRangeEnd(partition, "")},
-                              ScanDirection::kForward, ReadMode::kBlocking);
+      source.Scan({EncodeStoreKey(partition, CheckpointingRowStore::kFirstRowKey),
+                   EncodeStoreRangeEnd(partition, "")},
+                  ScanDirection::kForward, ReadMode::kBlocking);
   for (std::string batch; rows->Next(); batch.clear()) {
     AppendMutation({.key = rows->key().substr(kPartitionPrefixSize), .value = rows->value()},
                    &batch);
@@ -55,17 +53,10 @@ bool HasQuarantinedDirectory(io::Disk& disk, const std::string& directory) {
   return disk.ListDirectory(directory + kQuarantineSuffix).ok();
 }
 
-Status CopyIntactPartitions(rocksdb::DB& source, RowStore& target) {
-  std::vector<rocksdb::LiveFileMetaData> files;
-  source.GetLiveFilesMetaData(&files);
-  PartitionId last_partition = 0;
-  for (const rocksdb::LiveFileMetaData& file : files) {
-    last_partition =
-        std::max(last_partition, ByteReader(file.largestkey).ReadBigEndian<PartitionId>());
-  }
-  RocksDbReader reader(&source, nullptr);
-  for (PartitionId partition = 0; partition <= last_partition; ++partition) {
-    const Status status = CopyPartition(reader, partition, target);
+Status CopyIntactPartitions(const RowSource& source, const std::set<PartitionId>& partitions,
+                            RowStore& target) {
+  for (const PartitionId partition : partitions) {
+    const Status status = CopyPartition(source, partition, target);
     if (HasErrorCode(status, errors::kCorruption)) {
       spdlog::error("partition {}: cannot salvage a copy: {}", partition, GetMessage(status));
     } else {

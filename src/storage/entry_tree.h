@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_STORAGE_ROCKSDB_ENTRY_TREE_H_
-#define TWINLEAF_STORAGE_ROCKSDB_ENTRY_TREE_H_
+#ifndef TWINLEAF_STORAGE_ENTRY_TREE_H_
+#define TWINLEAF_STORAGE_ENTRY_TREE_H_
 
 #include <absl/functional/any_invocable.h>
 
@@ -7,12 +7,28 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 namespace twinleaf::storage {
 
-// An insert-only B+tree of RocksDB memtable entries, for one writer and any number of readers. An
-// entry starts with the length-prefixed internal key: the user key and 8 bytes of sequence number
-// and type. Entries ascend by user key and then descend by sequence number.
+// Orders the entries of an EntryTree: by ascending user key, and then by descending sequence.
+struct InternalKey {
+  InternalKey(std::string_view key, uint64_t key_sequence)
+      : user_key(key), sequence(key_sequence) {}
+  // An entry starts with the total size of these two as a varint, the key, and 8 bytes of sequence.
+  explicit InternalKey(const char* entry);
+
+  bool operator==(const InternalKey&) const = default;
+  bool IsBefore(const InternalKey& other) const {
+    const int order = user_key.compare(other.user_key);
+    return order != 0 ? order < 0 : sequence > other.sequence;
+  }
+
+  std::string_view user_key;
+  uint64_t sequence = 0;
+};
+
+// An insert-only B+tree of the entries of a memtable, for one writer and any number of readers.
 //
 // Readers take no lock, so a descheduled scan thread cannot hold up the writer. Nodes are never
 // freed, and a reader repeats a step if the tree's version has changed meanwhile.
@@ -32,15 +48,17 @@ class EntryTree {
     const char* entry() const { return entries_[index_]; }
 
     // Moves to the first entry at or after `target`.
-    void Seek(const char* target);
-    // Moves to the last entry before `target`, or to the last of all if `target` is null.
-    void SeekBefore(const char* target);
-    void SeekToFirst();
+    void Seek(const InternalKey& target);
+    // Moves to the last entry before `target`.
+    void SeekBefore(const InternalKey& target);
+    void SeekToLast();
     void Next();
     void Previous();
 
    private:
-    void LoadLeafBefore(const char* target);
+    // A null `target` stands for the end of the tree.
+    void LoadLeafBefore(const InternalKey* target);
+    void MoveBefore(const InternalKey* target);
     void LoadLeaf(const Node* leaf);
     void CopyEntries(const Node* leaf);
 
@@ -55,7 +73,7 @@ class EntryTree {
   // `allocate` returns memory of the given size, with any alignment, that outlives the tree.
   explicit EntryTree(absl::AnyInvocable<char*(size_t)> allocate);
 
-  // `entry` must differ from all others and outlive the tree.
+  // `entry` must outlive the tree. It replaces one with the same InternalKey.
   void Insert(const char* entry);
 
  private:
@@ -73,7 +91,6 @@ class EntryTree {
   void ReadConsistently(Function read) const;
 
   absl::AnyInvocable<char*(size_t)> allocate_;
-  Node* const first_leaf_;
   std::atomic<Node*> root_;
   // Odd during an insert.
   std::atomic<uint64_t> version_ = 0;
@@ -81,4 +98,4 @@ class EntryTree {
 
 }  // namespace twinleaf::storage
 
-#endif  // TWINLEAF_STORAGE_ROCKSDB_ENTRY_TREE_H_
+#endif  // TWINLEAF_STORAGE_ENTRY_TREE_H_

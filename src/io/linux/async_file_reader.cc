@@ -1,9 +1,9 @@
-#include "io/linux/file_prefetcher.h"
+#include "io/linux/async_file_reader.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <liburing.h>
 
-#include <array>
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -15,24 +15,30 @@ namespace {
 
 constexpr unsigned kRingSize = 1024;
 
-class IoUringPrefetcher final : public FilePrefetcher, private EpollLoop::Watcher {
+class IoUringFileReader final : public AsyncFileReader, private EpollLoop::Watcher {
  public:
-  IoUringPrefetcher(const io_uring& ring, EpollLoop* loop) : ring_(ring), loop_(*loop) {}
+  IoUringFileReader(const io_uring& ring, EpollLoop* loop) : ring_(ring), loop_(*loop) {}
 
   Status WatchRing() { return loop_.TryWatch(ring_.ring_fd, this); }
 
-  ~IoUringPrefetcher() override {
+  ~IoUringFileReader() override {
     loop_.Unwatch(ring_.ring_fd);
+    // The kernel may write to the buffers until the reads have finished. A signal ends a wait
+    // early.
+    while (io_uring_cq_ready(&ring_) < callbacks_.size()) {
+      const int result = io_uring_submit_and_wait(&ring_, callbacks_.size());
+      TL_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN,
+               "io_uring_submit_and_wait returned {}", result);
+    }
     io_uring_queue_exit(&ring_);
   }
 
-  bool Prefetch(int descriptor, uint64_t offset, size_t size, Task callback) override {
-    // Nothing reads it, so all reads share it.
-    static std::array<char, 256 << 10> buffer;
-    if (size > buffer.size() || callbacks_.size() == kRingSize) return false;
+  bool StartRead(int descriptor, uint64_t offset, std::span<char> buffer,
+                 Callback callback) override {
+    if (callbacks_.size() == kRingSize) return false;
     if (io_uring_sq_ready(&ring_) == 0) loop_.DeferFlush([this] { SubmitReads(); });
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-    io_uring_prep_read(entry, descriptor, buffer.data(), size, offset);
+    io_uring_prep_read(entry, descriptor, buffer.data(), buffer.size(), offset);
     entry->user_data = ++last_read_id_;
     callbacks_.emplace(last_read_id_, std::move(callback));
     return true;
@@ -50,26 +56,27 @@ class IoUringPrefetcher final : public FilePrefetcher, private EpollLoop::Watche
     io_uring_cqe* completion = nullptr;
     while (io_uring_peek_cqe(&ring_, &completion) == 0) {
       auto callback = callbacks_.extract(completion->user_data);
+      const size_t size = std::max(completion->res, 0);
       io_uring_cqe_seen(&ring_, completion);
-      callback.mapped()();
+      callback.mapped()(size);
     }
   }
 
   io_uring ring_;
   EpollLoop& loop_;
   uint64_t last_read_id_ = 0;
-  absl::flat_hash_map<uint64_t, Task> callbacks_;
+  absl::flat_hash_map<uint64_t, Callback> callbacks_;
 };
 
 }  // namespace
 
-std::unique_ptr<FilePrefetcher> FilePrefetcher::Create(EventLoop* loop) {
+std::unique_ptr<AsyncFileReader> AsyncFileReader::Create(EventLoop* loop) {
   auto* epoll_loop = dynamic_cast<EpollLoop*>(loop);
   io_uring ring{};
   if (epoll_loop == nullptr || io_uring_queue_init(kRingSize, &ring, 0) != 0) return nullptr;
-  auto prefetcher = std::make_unique<IoUringPrefetcher>(ring, epoll_loop);
-  if (!prefetcher->WatchRing().ok()) return nullptr;
-  return prefetcher;
+  auto reader = std::make_unique<IoUringFileReader>(ring, epoll_loop);
+  if (!reader->WatchRing().ok()) return nullptr;
+  return reader;
 }
 
 }  // namespace twinleaf::io

@@ -1,0 +1,34 @@
+#ifndef TWINLEAF_IO_LINUX_ASYNC_FILE_READER_H_
+#define TWINLEAF_IO_LINUX_ASYNC_FILE_READER_H_
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/task.h"
+#include "io/event_loop.h"
+
+namespace twinleaf::io {
+
+// Reads files through io_uring, without blocking a loop or waking another thread. The reads of one
+// iteration are submitted together. Used on that loop.
+class AsyncFileReader {
+ public:
+  // Receives the number of bytes that were read, which is 0 after an error.
+  using Callback = absl::AnyInvocable<void(size_t)>;
+
+  // Returns null if io_uring is unavailable, or if `loop` is not an EpollLoop.
+  static std::unique_ptr<AsyncFileReader> Create(EventLoop* loop);
+
+  virtual ~AsyncFileReader() = default;
+
+  // `descriptor` and `buffer` stay valid until `callback` runs or is destroyed. Returns false, and
+  // does nothing, if too many reads are in flight.
+  virtual bool StartRead(int descriptor, uint64_t offset, std::span<char> buffer,
+                         Callback callback) = 0;
+};
+
+}  // namespace twinleaf::io
+
+#endif  // TWINLEAF_IO_LINUX_ASYNC_FILE_READER_H_

@@ -1,0 +1,189 @@
+#include "storage/lsm/compaction_picker.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+
+namespace twinleaf::storage {
+namespace {
+
+constexpr uint64_t kLevelSizeRatio = 8;
+constexpr uint64_t kTablesPerLevel = 16;
+// A table is rewritten when this much of it, or a quarter, belongs to no slice.
+constexpr uint64_t kMaxDeadSize = 1 << 20;
+
+struct Candidate {
+  double score = 0;  // At least 1.
+  size_t input_level = 0;
+  size_t output_level = 0;
+  const TableSlice* slice = nullptr;  // Null for level 0, which is compacted as a whole.
+};
+
+bool HasDenseDeletions(const TableSlice& slice) {
+  return slice.table->statistics().max_deletion_excess >= kMaxCacheOnlySkipCount;
+}
+
+TableRun MakeRun(std::span<const TableSlice> slices) {
+  TableRun run;
+  for (const TableSlice& slice : slices) run.AddSlice(slice);
+  return run;
+}
+
+class Picker {
+ public:
+  Picker(const LevelSet& levels, uint64_t min_level_size, bool prefers_freeing_space)
+      : levels_(levels), min_level_size_(min_level_size) {
+    uint64_t total_size = 0;
+    uint64_t row_count = 1;
+    for (const TableRun& run : levels.runs) {
+      for (const TableSlice& slice : run.slices()) {
+        live_sizes_[slice.table.get()] += slice.size;
+        total_size += slice.table->GetSize();
+        const Table::Statistics& statistics = slice.table->statistics();
+        row_count += statistics.entry_count - statistics.deletion_count;
+      }
+    }
+    mean_row_size_ = total_size / row_count;
+    target_sizes_[kLastLevel] = SumSliceSizes(levels.runs.back().slices());
+    for (size_t level = kLastLevel - 1; level > 0; --level) {
+      const uint64_t size = target_sizes_[level + 1] / kLevelSizeRatio;
+      target_sizes_[level] = size >= min_level_size ? size : 0;
+      if (target_sizes_[level] > 0 || !levels.GetLevel(level).empty()) first_level_ = level;
+    }
+    AddLevel0Candidate();
+    for (size_t level = 1; level <= kLastLevel; ++level) AddCandidates(level);
+    std::ranges::stable_sort(candidates_, std::greater(), &Candidate::score);
+    if (prefers_freeing_space) {
+      std::ranges::stable_partition(candidates_, [this](const Candidate& candidate) {
+        return candidate.slice != nullptr && CanFreeSpace(*candidate.slice);
+      });
+    }
+  }
+
+  std::optional<Compaction> Pick(LevelMask busy_levels) const {
+    for (const Candidate& candidate : candidates_) {
+      const LevelMask levels = LevelMask().set(candidate.input_level).set(candidate.output_level);
+      if ((levels & busy_levels).none()) return Expand(candidate, levels);
+      busy_levels |= levels;  // Less urgent compactions must not starve this one.
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // A deletion weighs as much as the row that it will free.
+  double GetWeight(std::span<const TableSlice> slices) const {
+    uint64_t weight = 0;
+    for (const TableSlice& slice : slices) {
+      weight += slice.size + slice.table->statistics().deletion_count * mean_row_size_;
+    }
+    return static_cast<double>(weight);
+  }
+
+  bool HasDeadSpace(const TableSlice& slice) const {
+    const uint64_t size = slice.table->GetSize();
+    return live_sizes_.at(slice.table.get()) + std::min(size / 4, kMaxDeadSize) < size;
+  }
+
+  bool CanFreeSpace(const TableSlice& slice) const {
+    return HasDenseDeletions(slice) || HasDeadSpace(slice);
+  }
+
+  void AddLevel0Candidate() {
+    double weight = 0;
+    double score = static_cast<double>(levels_.GetLevel0().size()) / kLevel0TriggerCount;
+    for (const TableRun& run : levels_.GetLevel0()) {
+      weight += GetWeight(run.slices());
+      for (const TableSlice& slice : run.slices()) {
+        if (HasDenseDeletions(slice) ||
+            (HasDeadSpace(slice) && slice.table->GetSize() > kMaxDeadSize / 16)) {
+          score = std::max(score, 1.0);
+        }
+      }
+    }
+    if (weight >= static_cast<double>(kLevel0TriggerCount * min_level_size_))
+      score = std::max(score, 1.0);
+    if (score >= 1) candidates_.push_back({score, 0, first_level_});
+  }
+
+  void AddCandidates(size_t level) {
+    const std::span<const TableSlice> slices = levels_.GetLevel(level).slices();
+    for (const TableSlice& slice : slices) {
+      if (HasDenseDeletions(slice)) {
+        candidates_.push_back({1, level, std::min(level + 1, kLastLevel), &slice});
+      } else if (HasDeadSpace(slice)) {
+        candidates_.push_back({1, level, level, &slice});
+      }
+    }
+    const auto target_size = static_cast<double>(target_sizes_[level]);
+    const double excess = GetWeight(slices) - target_size;
+    if (level == kLastLevel || excess <= 0) return;
+    const auto get_write_amplification = [&](const TableSlice& slice) {
+      const uint64_t size = SumSliceSizes(levels_.GetLevel(level + 1).FindSlices(slice.range));
+      return static_cast<double>(size) / GetWeight({&slice, 1});
+    };
+    // It has no upper bound. Otherwise a full level 0 would always go first, and rewrite an ever
+    // larger next level.
+    const double score = 1 + excess / std::max(target_size, static_cast<double>(min_level_size_));
+    candidates_.push_back(
+        {score, level, level + 1, &*std::ranges::min_element(slices, {}, get_write_amplification)});
+  }
+
+  Compaction Expand(const Candidate& candidate, LevelMask used_levels) const {
+    Compaction compaction{.used_levels = used_levels, .output_level = candidate.output_level};
+    const TableRun& output = levels_.GetLevel(candidate.output_level);
+    if (candidate.slice == nullptr) {
+      compaction.inputs.assign(levels_.GetLevel0().begin(), levels_.GetLevel0().end());
+    } else if (candidate.input_level != candidate.output_level) {
+      compaction.inputs.push_back(MakeRun({candidate.slice, 1}));
+    }
+    KeyBounds bounds =
+        candidate.slice != nullptr ? candidate.slice->range : levels_.runs.front().GetBounds();
+    uint64_t level_size = SumSliceSizes(output.slices());
+    for (const TableRun& input : compaction.inputs) {
+      bounds = {std::min(bounds.begin, input.GetBounds().begin),
+                std::max(bounds.end, input.GetBounds().end)};
+      level_size += SumSliceSizes(input.slices());
+    }
+    compaction.table_size =
+        std::clamp(level_size / kTablesPerLevel, min_level_size_ / 2, kMaxTableSize);
+
+    // Small neighbours are included, so that the number of files stays proportional to the data.
+    const std::span<const TableSlice> slices = output.slices();
+    const std::span<const TableSlice> overlapping = output.FindSlices(bounds);
+    size_t first = overlapping.data() - slices.data();
+    size_t end = first + overlapping.size();
+    if (first > 0 && slices[first - 1].size < compaction.table_size / 8) --first;
+    if (end < slices.size() && slices[end].size < compaction.table_size / 8) ++end;
+    compaction.is_move =
+        first == end && candidate.slice != nullptr && !HasDenseDeletions(*candidate.slice);
+    if (first < end) compaction.inputs.push_back(MakeRun(slices.subspan(first, end - first)));
+    for (const TableRun& input : compaction.inputs) {
+      compaction.frees_space |= std::ranges::any_of(
+          input.slices(), [&](const TableSlice& slice) { return CanFreeSpace(slice); });
+    }
+    return compaction;
+  }
+
+  const LevelSet& levels_;
+  const uint64_t min_level_size_;
+  absl::flat_hash_map<const Table*, uint64_t> live_sizes_;
+  uint64_t mean_row_size_ = 0;
+  std::array<uint64_t, kLastLevel + 1> target_sizes_{};
+  size_t first_level_ = kLastLevel;  // The output of level 0.
+  std::vector<Candidate> candidates_;
+};
+
+}  // namespace
+
+std::optional<Compaction> PickCompaction(const std::shared_ptr<const LevelSet>& levels,
+                                         uint64_t min_level_size, LevelMask busy_levels,
+                                         bool prefers_freeing_space) {
+  std::optional<Compaction> compaction =
+      Picker(*levels, min_level_size, prefers_freeing_space).Pick(busy_levels);
+  if (compaction) compaction->levels = levels;
+  return compaction;
+}
+
+}  // namespace twinleaf::storage

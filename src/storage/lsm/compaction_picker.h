@@ -1,0 +1,40 @@
+#ifndef TWINLEAF_STORAGE_LSM_COMPACTION_PICKER_H_
+#define TWINLEAF_STORAGE_LSM_COMPACTION_PICKER_H_
+
+#include <bitset>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage/lsm/level_set.h"
+
+namespace twinleaf::storage {
+
+// Level 0 is compacted from this many runs on.
+inline constexpr size_t kLevel0TriggerCount = 4;
+
+using LevelMask = std::bitset<kLastLevel + 1>;
+
+// Replaces `inputs` by their merged entries in `output_level`.
+struct Compaction {
+  std::shared_ptr<const LevelSet> levels;  // At the start.
+  LevelMask used_levels;
+  size_t output_level = 0;
+  std::vector<TableRun> inputs;  // The newest first.
+  bool is_move = false;          // The only input can be the output.
+  bool frees_space = false;      // An input has many deletions or much removed data.
+  uint64_t table_size = 0;
+};
+
+// Returns the most urgent compaction that uses none of `busy_levels`, if one is needed. Each level
+// should have an eighth of the size of the next, and be empty if that is below `min_level_size`.
+// Tables with many deletions or with much removed data are compacted too. With
+// `prefers_freeing_space` they go first, so that a compaction that lacks space cannot starve them.
+std::optional<Compaction> PickCompaction(const std::shared_ptr<const LevelSet>& levels,
+                                         uint64_t min_level_size, LevelMask busy_levels,
+                                         bool prefers_freeing_space = false);
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_LSM_COMPACTION_PICKER_H_

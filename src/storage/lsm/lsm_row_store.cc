@@ -1,0 +1,261 @@
+#include "storage/lsm/lsm_row_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "storage/checkpointing_row_store.h"
+#include "storage/lsm/load_ingester.h"
+#include "storage/lsm/lsm_tree.h"
+#include "storage/lsm/non_blocking_reader.h"
+#include "storage/lsm/table_loader.h"
+#include "storage/lsm/uncached_tree_snapshot.h"
+#include "storage/row_cache/row_cache.h"
+#include "storage/store_salvage.h"
+
+namespace twinleaf::storage {
+namespace {
+
+// A schema change or a load reaches all partitions at about the same time. These delays let them
+// share one flush.
+constexpr Duration kRangeDeletionFlushDelay = std::chrono::seconds(1);
+constexpr Duration kIngestionFlushDelayPerRun = std::chrono::milliseconds(3);
+
+// Reads the latest rows of a tree, as its writer.
+class LatestRowSource final : public RowSource {
+ public:
+  explicit LatestRowSource(LsmTree* tree) : tree_(*tree) {}
+
+  StatusOr<bool> Get(std::string_view key, ReadMode mode, std::string* value) const override {
+    return tree_.GetLatestReader().Get(key, mode, value);
+  }
+
+ private:
+  std::unique_ptr<Cursor> CreateCursor(const KeyRange& range, ScanDirection direction,
+                                       ReadMode mode, bool is_speculative) const override {
+    return tree_.GetLatestReader().Scan(range, direction, mode, is_speculative);
+  }
+
+  LsmTree& tree_;
+};
+
+class LsmRowStore final : public CheckpointingRowStore {
+ public:
+  LsmRowStore(std::unique_ptr<LsmTree> tree, const io::Environment& environment,
+              size_t cache_capacity)
+      : tree_(std::move(tree)),
+        environment_(environment),
+        reader_(
+            std::make_unique<LatestRowSource>(tree_.get()),
+            [this] { return std::make_unique<TreeReader>(tree_->CreateSnapshot()); },
+            /*write_mutations=*/[] { return OkStatus(); }, environment, cache_capacity),
+        ingester_(tree_.get(), environment.loop),
+        file_reader_(environment.loop),
+        flush_timer_(environment.loop) {}
+
+  ~LsmRowStore() override { tree_->Stop(); }
+
+  // The first key of each partition is its state.
+  Status RestoreStates() {
+    const TreeReader reader = tree_->GetLatestReader();
+    for (const PartitionId partition : reader.ListStoredPartitions()) {
+      const std::unique_ptr<Cursor> rows = reader.Scan(
+          GetPartitionKeyRange(partition), ScanDirection::kForward, ReadMode::kBlocking);
+      if (!rows->Next()) {
+        TL_RETURN_IF_ERROR(rows->status());
+      } else if (rows->key() == EncodeStoreKey(partition, kStateKey)) {
+        TL_RETURN_IF_ERROR(RestoreState(partition, rows->value()));
+      } else {
+        return MakeError(errors::kCorruption, "partition {} has rows but no checkpoint", partition);
+      }
+    }
+    return OkStatus();
+  }
+
+  StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
+                     std::string* value) override {
+    return reader_.Get(partition, key, mode, value);
+  }
+
+  std::unique_ptr<Cursor> Scan(PartitionId partition, const KeyRange& range,
+                               ScanDirection direction, ReadMode mode) override {
+    return reader_.Scan(partition, range, direction, mode);
+  }
+
+  std::shared_ptr<RowReader> CreateSnapshot() override { return reader_.CreateSnapshot(); }
+
+  std::shared_ptr<RowReader> CreateUncachedSnapshot() override {
+    return CreateUncachedTreeSnapshot(tree_->CreateSnapshot());
+  }
+
+  std::optional<MissingBlock> RunNonBlockingRead(absl::FunctionRef<void()> read) override {
+    return file_reader_.RunAttempt(read);
+  }
+
+  bool WaitForBlock(const MissingBlock& block) override {
+    NonBlockingReader::WaitForBlock(block);
+    return true;
+  }
+
+  uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const override {
+    return tree_->EstimateSize(
+        {EncodeStoreKey(partition, first_key), EncodeStoreRangeEnd(partition, "")});
+  }
+
+  std::unique_ptr<PartitionLoader> CreateLoader(PartitionId partition) override {
+    uninstalled_partitions_.insert(partition);
+    return CreateTableLoader(tree_.get(), partition);
+  }
+
+  void InstallPartition(PartitionId partition, Metadata metadata, LogPosition position) override {
+    uninstalled_partitions_.erase(partition);
+    reader_.InvalidatePartition(partition);
+    CheckpointingRowStore::InstallPartition(partition, std::move(metadata), position);
+  }
+
+  bool IsWriteStalled() const override { return tree_->IsWriteStalled(); }
+  bool IsWriteBacklogged() const override { return tree_->IsWriteBacklogged(); }
+  Status GetBackgroundError() const override {
+    return tree_->compactor().GetError(environment_.clock->GetMonotonicTime());
+  }
+
+  bool IsDiskNearlyFull() const override {
+    return space_checker_.IsNearlyFull(environment_.clock->GetMonotonicTime(),
+                                       [this] { return tree_->directory().GetUnreservedSize(); });
+  }
+  uint64_t GetStoredSize() const override { return tree_->stored_size(); }
+  uint64_t GetFreeDiskSize() const override {
+    return tree_->directory().GetUnreservedSize().value_or(0);
+  }
+
+ private:
+  void StageMutation(PartitionId partition, const Mutation& mutation) override {
+    key_.clear();
+    ByteWriter(&key_).WriteBigEndian(partition);
+    key_.append(mutation.key);
+    reader_.HandleMutation(partition, mutation, key_);
+    switch (mutation.kind) {
+      case Mutation::Kind::kPut:
+        tree_->PutRow(key_, mutation.value);
+        break;
+      case Mutation::Kind::kDelete:
+        tree_->DeleteRow(key_);
+        break;
+      case Mutation::Kind::kAppend:
+      case Mutation::Kind::kMoveToRow:
+        break;  // Only for metadata.
+      case Mutation::Kind::kIngest:
+        reader_.InvalidatePartition(partition);
+        [[fallthrough]];
+      case Mutation::Kind::kDeleteRange:
+        ingester_.CancelLoads(partition, {std::string(mutation.key), std::string(mutation.value)});
+        if (std::string end = EncodeStoreRangeEnd(partition, mutation.value); key_ < end) {
+          tree_->DeleteRange({key_, std::move(end)});
+          // PartitionLoader::Publish() waits for the flush of the old copy's deletion.
+          if (mutation.key == kStateKey && uninstalled_partitions_.contains(partition)) {
+            tree_->SealLayer();
+          } else {
+            ScheduleFlush(kRangeDeletionFlushDelay);
+          }
+        }
+        break;
+    }
+  }
+
+  // Seals the tree's layer within `delay`.
+  void ScheduleFlush(Duration delay) {
+    const MonotonicTime time = environment_.clock->GetMonotonicTime() + delay;
+    if (flush_timer_.is_pending() && flush_time_ <= time) return;
+    flush_time_ = time;
+    flush_timer_.Start(delay, [this] { tree_->SealLayer(); });
+  }
+
+  void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
+                    bool needs_marker, LoadCallback callback) override {
+    ingester_.AdvanceLoad(partition, load_id, stage, needs_marker, std::move(callback));
+    if (stage != access::LoadStage::kIngest) return;
+    // The delay grows with level 0, so that small flushes for many partitions stall no writes.
+    ScheduleFlush(kIngestionFlushDelayPerRun * (tree_->compactor().level0_run_count() + 1));
+  }
+
+  bool IsIngested(PartitionId partition, access::LoadId load_id) const override {
+    return ingester_.IsIngested(partition, load_id);
+  }
+
+  Status WriteStagedMutations() override { return tree_->FinishWrites(); }
+
+  // Caches the empty key range, so that the pages hold the rows to come until they are evicted.
+  void HandleNewPartition(PartitionId partition) override {
+    reader_.Scan(partition, {}, ScanDirection::kForward, ReadMode::kCacheOnly)->Next();
+  }
+
+  void Flush(StatusCallback callback) override {
+    tree_->SealLayer();
+    tree_->RunAfterFlush([this, callback = std::move(callback)](const Status& status) mutable {
+      environment_.loop->Post(
+          [status, callback = std::move(callback)]() mutable { callback(status); });
+    });
+  }
+
+  const std::unique_ptr<LsmTree> tree_;
+  const io::Environment environment_;
+  RowCache reader_;
+  LoadIngester ingester_;
+  NonBlockingReader file_reader_;
+  std::string key_;                               // Keeps its capacity between mutations.
+  std::set<PartitionId> uninstalled_partitions_;  // A loader has been created for each.
+  io::Timer flush_timer_;
+  MonotonicTime flush_time_;
+  mutable FreeSpaceChecker space_checker_;
+};
+
+}  // namespace
+
+LsmStoreFactory::LsmStoreFactory(io::TableDisk* disk, size_t memory_limit, size_t shard_count)
+    : disk_(disk),
+      sizes_(memory_limit, shard_count, kReservedMemtableCount),
+      index_cache_(std::make_shared<IndexCache>(sizes_.block_cache_size)) {}
+
+Status LsmStoreFactory::SalvageStore(const std::string& directory, RowStore& target,
+                                     const io::Environment& /*environment*/) const {
+  TableDirectory tables(disk_, directory, index_cache_);
+  std::vector<KeyRange> damaged_ranges;
+  TL_ASSIGN_OR_RETURN(LevelSet levels, Manifest(&tables).ReadLevels(&damaged_ranges));
+  const TreeReader source(std::make_shared<TreeVersion>(
+                              TreeVersion{.levels = std::make_shared<LevelSet>(std::move(levels))}),
+                          kLatestSequence);
+  std::set<PartitionId> partitions;
+  for (const PartitionId partition : source.ListStoredPartitions()) {
+    const KeyRange keys = GetPartitionKeyRange(partition);
+    const auto is_disjoint = [&](const KeyRange& range) {
+      return KeyBounds(keys).Intersect(range).empty();
+    };
+    if (std::ranges::all_of(damaged_ranges, is_disjoint)) {
+      partitions.insert(partition);
+    } else {
+      spdlog::error("partition {}: cannot salvage a copy: one of its tables is damaged", partition);
+    }
+  }
+  return CopyIntactPartitions(source, partitions, target);
+}
+
+StatusOr<std::unique_ptr<RowStore>> LsmStoreFactory::OpenIntactStore(
+    const std::string& directory, const io::Environment& environment) const {
+  TL_RETURN_IF_ERROR(LsmTree::PrepareDirectory(*disk_, directory));
+  auto tree = std::make_unique<LsmTree>(
+      directory, LsmTree::Options{.disk = disk_,
+                                  .workers = environment.workers,
+                                  .memtable_size = sizes_.write_buffer_size,
+                                  .index_cache = index_cache_,
+                                  .reserved_disk_size = sizes_.reserved_disk_size});
+  TL_RETURN_IF_ERROR(tree->Open());
+  auto store = std::make_unique<LsmRowStore>(std::move(tree), environment, sizes_.row_cache_size);
+  TL_RETURN_IF_ERROR(store->RestoreStates());
+  return store;
+}
+
+}  // namespace twinleaf::storage

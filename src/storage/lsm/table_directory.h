@@ -1,0 +1,58 @@
+#ifndef TWINLEAF_STORAGE_LSM_TABLE_DIRECTORY_H_
+#define TWINLEAF_STORAGE_LSM_TABLE_DIRECTORY_H_
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "io/linux/thread_pool.h"
+#include "storage/lsm/table.h"
+
+namespace twinleaf::storage {
+
+// Names and opens the table files of one store, and must outlive the tables. They are closed and
+// deleted on its thread, so an event loop may drop the last reference. Thread-safe.
+class TableDirectory {
+ public:
+  // `disk` must outlive this object. See StoreSizes for `reserved_size`.
+  TableDirectory(io::TableDisk* disk, std::string path, std::shared_ptr<IndexCache> cache,
+                 uint64_t reserved_size = 0)
+      : disk_(*disk),
+        path_(std::move(path)),
+        cache_(std::move(cache)),
+        reserved_size_(reserved_size) {
+    // Starts the thread now, so that it does not inherit the priority of a scan.
+    deletion_thread_.Submit([] {});
+  }
+
+  static std::string GetTableName(uint64_t number);
+  static bool IsTableName(std::string_view name) { return name.starts_with("table-"); }
+  std::string GetTablePath(uint64_t number) const { return path_ + "/" + GetTableName(number); }
+
+  // Returns a number above those of all opened tables.
+  uint64_t AllocateNumber() { return ++last_number_; }
+
+  // Blocks. The existing tables must be opened before any number is allocated.
+  StatusOr<TablePointer> OpenTable(uint64_t number);
+
+  // Returns the free bytes of the disk beyond the reserve. Blocks.
+  StatusOr<uint64_t> GetUnreservedSize() const;
+
+  io::TableDisk& disk() const { return disk_; }
+  uint64_t reserved_size() const { return reserved_size_; }
+  const std::string& path() const { return path_; }
+
+ private:
+  io::TableDisk& disk_;
+  const std::string path_;
+  const std::shared_ptr<IndexCache> cache_;
+  const uint64_t reserved_size_;
+  std::atomic<uint64_t> last_number_ = 0;
+  io::ThreadPool deletion_thread_{1, "table-deletion"};
+};
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_LSM_TABLE_DIRECTORY_H_
