@@ -180,7 +180,7 @@ open transactions can subtract from one row.
 | A read of several partitions returned half of a transaction, in 2 of 800 seeds of `RandomFaultTest`. Release 0.1.0 has the same code | A primary that had not heard of its replacement asked the anchor about a prepared branch. The transaction had committed and its outcomes were deleted, so the answer was "aborted", and a reader that waited for the branch skipped its rows | Fixed. Such an abort needs a committed record first; `FailureTest.ReplacedPrimaryDoesNotHideACommittedTransactionFromItsReader` |
 | In `overlapping-faults` on 6 leaves, inserts on the healthy pair got error 1213 while the two others were down | An `AUTO_INCREMENT` column without a unique key now needs four of its eight allocators, so that it cannot repeat an explicit value | Not fixed; a documented exception to promise 5. The check is unchanged, and fails on that small cluster |
 | In `rebalance-with-faults`, a cluster command got error 1180, which the manual did not mention | The master stepped down while it held the request. Only schema changes were sent again | Fixed, except with `FORCE`; `test_operations.py` |
-| In `disk-full`, a leaf aborted instead of exiting with the cause | RocksDB 7.8's file logger fails an assertion when it writes again after an error | Fixed. RocksDB's messages go to the node's log; `RocksDbRowStoreTest.CheckpointFailsWithAnErrorIfNoFileCanGrow` |
+| In `disk-full`, a leaf aborted instead of exiting with the cause | RocksDB 7.8's file logger fails an assertion when it writes again after an error | Fixed. RocksDB's messages go to the node's log; `RowStoreTest.CheckpointFailsWithAnErrorIfNoFileCanGrow` |
 | In one of three runs of `bulk-load` on 240 nodes, a leaf without an injected fault was failed over for 0.56 s, and two statements got error 1213 | It reported a stall of 700 ms, at a load average of 277 on 32 cores. The reason is unknown | Not fixed |
 
 The second one turned up only because the first fix was tested with 200 seeds instead of the usual

@@ -10,4 +10,4 @@
 descriptors; further ones are opened for each read, on a worker. That also covers existing stores.
 
 **Test.** `IngestionTest.ManySmallIndexesShareFiles` and
-`RocksDbRowStoreTest.ReadsMoreTableFilesThanTheProcessHasDescriptors`.
+`RowStoreTest.ReadsMoreTableFilesThanTheProcessHasDescriptors`.

@@ -9,5 +9,5 @@
 **Fix.** It reads a snapshot that bypasses all three, with `O_DIRECT`. So each check now costs a read of all data from
 the disk.
 
-**Test.** `RocksDbRowStoreTest.UncachedSnapshotFindsDamageBehindTheCaches` and
+**Test.** `RowStoreTest.UncachedSnapshotFindsDamageBehindTheCaches` and
 `test_check_replicas_finds_damage_of_cached_rows`.

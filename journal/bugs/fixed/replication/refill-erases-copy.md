@@ -15,4 +15,4 @@ deletions inside the ingested files would have needed no manifest, but compactio
 damaged ones too.
 
 **Test.** `CatchUpTest.InterruptedSnapshotKeepsTheOldCopy`, and `UnfinishedLoaderKeepsTheOldCopy` and
-`RestartPublishesAFinishedCopyOnce` of `RocksDbRowStoreTest`.
+`RestartPublishesAFinishedCopyOnce` of `RowStoreTest`.

@@ -22,5 +22,5 @@ One later run failed because the scenario first took all free space and then ret
 the filler file's creation. It now never takes those bytes. The search for that cause also showed that the reserve was
 checked only after 1 MiB of each file, although a compaction writes one for each partition. The count now spans files.
 
-**Test.** `DiskSpaceTest`, `RocksDbRowStoreTest.DeletedRangeFreesItsFilesWithoutALaterWrite` and
+**Test.** `DiskSpaceTest`, `RowStoreTest.DeletedRangeFreesItsFilesWithoutALaterWrite` and
 `test_history_keeps_the_promises[full-disks]`.

@@ -12,4 +12,4 @@ directories get numbered names and are never deleted. A store that RocksDB canno
 or index block, is still set aside whole.
 
 **Test.** `DamagedCheckpointCostsOnlyItsPartitionAndNoFile` and `MissingCurrentFileCostsNoTableFile` of
-`RocksDbRowStoreTest`, and `test_quarantine_keeps_the_files_of_an_earlier_one`.
+`RowStoreTest`, and `test_quarantine_keeps_the_files_of_an_earlier_one`.

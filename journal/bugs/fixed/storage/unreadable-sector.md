@@ -12,4 +12,4 @@ error.
 A review of this fix noted that a passing `EIO` at a start would then set only copies aside. A start that meets `EIO`
 therefore still exits, and changes no copy.
 
-**Test.** `TableFileTest.UnreadableSectorCountsAsDamage` and `RocksDbRowStoreTest.StartOnAnUnreadableDiskGivesUpNoCopy`.
+**Test.** `TableFileTest.UnreadableSectorCountsAsDamage` and `RowStoreTest.StartOnAnUnreadableDiskGivesUpNoCopy`.
