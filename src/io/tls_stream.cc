@@ -103,9 +103,11 @@ int FindSharedKey(SSL* ssl, const unsigned char* identity, size_t identity_size,
 class TlsStream final : public BufferedStream, private StreamHandler {
  public:
   TlsStream(std::shared_ptr<TlsCredentials> credentials, std::unique_ptr<Stream> stream,
-            TlsContext::Role role, uint64_t key_usage_limit, EventLoop* loop)
+            TlsContext::Role role, uint64_t key_usage_limit, EventLoop* loop,
+            TimeSlicedQueue* handshake_queue)
       : BufferedStream(loop, {}),
         loop_(loop),
+        handshake_queue_(handshake_queue),
         stream_(std::move(stream)),
         credentials_(std::move(credentials)),
         ssl_(SSL_new(credentials_->context.get())),
@@ -123,7 +125,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     }
     stream_->SetHandler(this);
     stream_->SetInputPaused(false);
-    SSL_do_handshake(ssl_.get());
+    if (role == TlsContext::Role::kClient) SSL_do_handshake(ssl_.get());
   }
 
   ~TlsStream() override { EncryptOutput(); }
@@ -140,7 +142,8 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   void SetInputPaused(bool is_paused) override {
-    stream_->SetInputPaused(is_paused);
+    is_paused_by_handler_ = is_paused;
+    stream_->SetInputPaused(is_paused || !handshake_input_.empty());
     BufferedStream::SetInputPaused(is_paused);
   }
 
@@ -176,6 +179,27 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   size_t HandleInput(std::string_view input) override {
+    if (handshake_queue_ == nullptr) [[likely]] {
+      DecryptInput(input);
+    } else {
+      handshake_input_ = input;
+      stream_->SetInputPaused(true);
+      // In one FIFO queue, no handshake of a burst would finish before all had started.
+      using enum TimeSlicedQueue::Priority;
+      handshake_queue_->Push(SSL_in_before(ssl_.get()) ? kMedium : kHigh,
+                             BindWeakly<TlsStream, &TlsStream::RunHandshakeStep>());
+    }
+    return input.size();
+  }
+
+  void RunHandshakeStep() {
+    if (is_closed()) return;
+    stream_->SetInputPaused(is_paused_by_handler_);
+    DecryptInput(std::exchange(handshake_input_, {}));
+  }
+
+  // May destroy the stream.
+  void DecryptInput(std::string_view input) {
     ERR_clear_error();
     encrypted_input_ = input;
     std::string plain_input;
@@ -191,9 +215,9 @@ class TlsStream final : public BufferedStream, private StreamHandler {
       plain_input.append(record.data(), size);
     }
     encrypted_input_ = {};
+    if (handshake_queue_ != nullptr && SSL_is_init_finished(ssl_.get())) handshake_queue_ = nullptr;
     EncryptOutput();
     if (DeliverInput(plain_input) && !status.ok()) DeliverClose(status);
-    return input.size();
   }
 
   void HandleOutputDrained() override { DeliverOutputDrained(); }
@@ -218,14 +242,17 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   EventLoop* loop_;
+  TimeSlicedQueue* handshake_queue_;  // Null after the handshake.
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<TlsCredentials> credentials_;
   std::unique_ptr<SSL, Deleter<SSL_free>> ssl_;
   const uint64_t key_usage_limit_;
   uint64_t key_usage_ = 0;            // The bytes that the current sending key has encrypted.
-  std::string_view encrypted_input_;  // Only during HandleInput().
+  std::string_view encrypted_input_;  // Only during DecryptInput().
+  std::string handshake_input_;  // The input of the queued step. `stream_` is paused meanwhile.
   std::string plain_output_;
   bool is_flush_scheduled_ = false;
+  bool is_paused_by_handler_ = false;
 };
 
 }  // namespace
@@ -293,12 +320,12 @@ StatusOr<std::unique_ptr<TlsContext>> TlsContext::CreateWithSharedSecret(
 }
 
 std::unique_ptr<Stream> TlsContext::WrapStream(std::unique_ptr<Stream> stream, Role role,
-                                               EventLoop* loop) {
+                                               EventLoop* loop, TimeSlicedQueue* handshake_queue) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<TlsCredentials> credentials = credentials_;
   lock.unlock();
   return std::make_unique<TlsStream>(std::move(credentials), std::move(stream), role,
-                                     key_usage_limit_, loop);
+                                     key_usage_limit_, loop, handshake_queue);
 }
 
 }  // namespace twinleaf::io

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "io/time_sliced_queue.h"
 
 namespace twinleaf::io {
 
@@ -37,7 +38,9 @@ class TlsContext {
 
   // Returns a stream that encrypts the traffic of `stream` from its unconsumed input on. Output
   // that `stream` already holds is sent in clear text first. May be called during HandleInput().
-  std::unique_ptr<Stream> WrapStream(std::unique_ptr<Stream> stream, Role role, EventLoop* loop);
+  // The steps of the handshake run in `handshake_queue`, or as their input arrives if it is null.
+  std::unique_ptr<Stream> WrapStream(std::unique_ptr<Stream> stream, Role role, EventLoop* loop,
+                                     TimeSlicedQueue* handshake_queue = nullptr);
 
  private:
   TlsContext();

@@ -150,13 +150,15 @@ void ClientChannel::FinishExchange() {
   SetInputPaused(false);
 }
 
-void ClientChannel::StartTls(io::TlsContext& context, io::EventLoop* loop) {
+void ClientChannel::StartTls(io::TlsContext& context, io::EventLoop* loop,
+                             io::TimeSlicedQueue* handshake_queue) {
   // Leaves HandleInput() first, so that the stream knows how much clear text was consumed.
   SetInputPaused(true);
   io::YieldFiber();
   if (is_closed_) return;
   SetInputPaused(false);
-  stream_ = context.WrapStream(std::move(stream_), io::TlsContext::Role::kServer, loop);
+  stream_ =
+      context.WrapStream(std::move(stream_), io::TlsContext::Role::kServer, loop, handshake_queue);
   stream_->SetHandler(this);
 }
 

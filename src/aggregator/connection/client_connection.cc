@@ -80,7 +80,8 @@ ClientConnection::~ClientConnection() {
 }
 
 void ClientConnection::HandleTick() {
-  if (!session_ &&
+  // Logins that timed out because of this thread's backlog would return and add to it.
+  if (!session_ && fibers_->handshakes.empty() &&
       std::chrono::seconds(seconds_since_connect_++) >= thread_->options().connect_timeout) {
     return channel_.CloseWithError(
         MakeError(errors::kLoginTimeout, "The login did not finish within connect_timeout"));
@@ -273,7 +274,8 @@ StatusOr<mysql::LoginRequest> ClientConnection::ReadHandshakeResponse() {
     TL_RETURN_IF_ERROR(thread_->connection_memory().CheckCommands(fibers_->size(), false));
     thread_->connection_memory().AddTlsState();
     has_tls_state_ = true;
-    channel_.StartTls(*thread_->options().tls_context, thread_->environment().loop);
+    channel_.StartTls(*thread_->options().tls_context, thread_->environment().loop,
+                      &fibers_->handshakes);
     std::string message;
     TL_RETURN_IF_ERROR(channel_.ReadMessage(&message));
     TL_ASSIGN_OR_RETURN(

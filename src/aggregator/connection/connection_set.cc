@@ -26,7 +26,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
               [this](const PeerRequest& request) { return HandlePeerRequest(request); }),
       tick_timer_(resources.environment.loop),
       drain_timer_(resources.environment.loop),
-      fibers_(resources.environment.loop) {
+      fibers_(resources.environment.loop, resources.environment.clock) {
   tick_timer_.StartPeriodic(std::chrono::seconds(1), [this] {
     for (const auto& [id, connection] : connections_) connection->HandleTick();
     thread_.connection_memory().UpdateReservation(fibers_.size());
@@ -40,12 +40,23 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
 }
 
 void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limit) {
+  if (fibers_.handshakes.empty()) return StartConnection(std::move(socket), exceeds_limit);
+  // Before its greeting, a connection has no TLS state, and connect_timeout does not run.
+  fibers_.handshakes.Push(io::TimeSlicedQueue::Priority::kLow,
+                          [this, exceeds_limit, socket = std::move(socket)]() mutable {
+                            StartConnection(std::move(socket), exceeds_limit);
+                          });
+}
+
+void ConnectionSet::StartConnection(std::unique_ptr<io::Socket> socket, bool exceeds_limit) {
   std::unique_ptr<io::Stream> stream = thread_.environment().network->Attach(std::move(socket));
   const topology::Node* node = thread_.FindLocalNode();
   Status refusal = thread_.connection_memory().CheckConnections();
   if (exceeds_limit) {
     refusal = MakeError(errors::kTooManyConnections, "Too many connections: max_connections is {}",
                         thread_.options().max_connections);
+  } else if (is_draining_) {
+    refusal = MakeError(errors::kServerShutdown, "Server shutdown in progress");
   } else if (node == nullptr && !NeedsOperatorToJoin(thread_.control())) {
     refusal = MakeError(errors::kRetryable, "The aggregator has not joined its cluster");
   }
@@ -67,6 +78,7 @@ void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limi
 }
 
 void ConnectionSet::Drain(Task callback) {
+  is_draining_ = true;
   drain_callback_ = std::move(callback);
   if (connections_.empty()) return FinishDrain();
   for (const auto& [id, connection] : connections_) connection->CloseAfterTransaction();

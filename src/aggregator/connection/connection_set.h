@@ -25,6 +25,7 @@ class ConnectionSet {
   void Drain(Task callback);
 
  private:
+  void StartConnection(std::unique_ptr<io::Socket> socket, bool exceeds_limit);
   uint32_t AllocateId(uint32_t ordinal);
   void Remove(uint32_t id);
   void FinishDrain();
@@ -40,6 +41,7 @@ class ConnectionSet {
   io::Timer drain_timer_;
   // The connections are from before the aggregator had an ordinal, so their ids are not unique.
   bool has_provisional_ids_ = false;
+  bool is_draining_ = false;
   Task drain_callback_;
   CommandFibers fibers_;
   WeakPointerFactory<ConnectionSet> weak_factory_{this};
