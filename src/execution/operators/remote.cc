@@ -1,5 +1,8 @@
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "execution/malformed_error.h"
@@ -8,6 +11,19 @@
 
 namespace twinleaf::execution {
 namespace {
+
+// Returns whether `node` is a scan with SKIP LOCKED, or a chain of operators above one.
+bool SkipsLockedRows(const plan::Node& node) {
+  if (const auto* scan = std::get_if<plan::Scan>(&node.operation)) {
+    return scan->lock && scan->lock->wait == plan::RowLock::Wait::kSkipLocked;
+  }
+  return std::visit(
+      [](const auto& operation) {
+        if constexpr (requires { operation.input; }) return SkipsLockedRows(*operation.input);
+        return false;
+      },
+      node.operation);
+}
 
 class RemoteOperator : public Operator {
  public:
@@ -25,26 +41,39 @@ class RemoteOperator : public Operator {
   // The sizes of the batches of a join, which therefore need no row of the next page.
   static constexpr int64_t kFirstPageSize = 64;
   static constexpr int64_t kMaxPageSize = 8192;
+  // Other transactions take the candidates of SKIP LOCKED while a page is consumed. Each such row
+  // costs a call, so a statement with long pages would never catch up with those transactions.
+  static constexpr int64_t kFirstCandidatePageSize = 16;
+  static constexpr int64_t kCandidatePageSizeIncrement = 2;
 
   Status ReadPages(const plan::Pagination& pagination, Frame& frame, RowConsumer consume) const {
     Value last_key = Value::Null();
-    for (int64_t size = kFirstPageSize;; size = std::min(4 * size, kMaxPageSize)) {
+    const bool reads_candidates = SkipsLockedRows(*node_.fragment);
+    for (int64_t size = reads_candidates ? kFirstCandidatePageSize : kFirstPageSize;;) {
       frame[pagination.previous_key] = last_key;
       frame[pagination.page_size] = Value::Int(size);
-      int64_t row_count = 0;
-      Status status = ReadRows(frame, [&]() -> Status {
-        if (row_count + 1 == size) last_key = frame[pagination.key];
+      TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                          call_.Start(frame, frame.is_single_call()));
+      // The merged rows have no gap until a stream has returned its last row of a full page.
+      std::vector<int64_t> row_counts(result->GetStreamCount());
+      bool has_next_page = false;
+      Status status = MergeStreams(*result, frame, [&](size_t stream) -> Status {
+        if (++row_counts[stream] < size) return consume();
+        last_key = frame[pagination.key];
         TL_RETURN_IF_ERROR(consume());
-        return ++row_count == size ? StopRows() : OkStatus();
+        has_next_page = true;
+        return StopRows();
       });
-      if (row_count < size) return status;
+      if (!has_next_page) return status;
+      size =
+          std::min(reads_candidates ? size + kCandidatePageSizeIncrement : 4 * size, kMaxPageSize);
     }
   }
 
   Status ReadRows(Frame& frame, RowConsumer consume) const {
     TL_ASSIGN_OR_RETURN(const CallResultPointer result, call_.Start(frame, frame.is_single_call()));
     if (!node_.merge_keys.empty() && result->GetStreamCount() > 1) {
-      return MergeStreams(*result, frame, consume);
+      return MergeStreams(*result, frame, [&](size_t /*stream*/) { return consume(); });
     }
     return ReadRecords(*result, [&](ByteReader& reader) -> Status {
       if (!ReadRecordHeader(reader, frame)) return OkStatus();
@@ -86,7 +115,8 @@ class RemoteOperator : public Operator {
     return true;
   }
 
-  Status MergeStreams(access::CallResult& result, Frame& frame, RowConsumer consume) const {
+  Status MergeStreams(access::CallResult& result, Frame& frame,
+                      absl::FunctionRef<Status(size_t stream)> consume) const {
     std::vector<StreamHead> heads(result.GetStreamCount());
     std::vector<StreamHead*> heap;
     for (size_t stream = 0; stream < heads.size(); ++stream) {
@@ -104,7 +134,7 @@ class RemoteOperator : public Operator {
       StreamHead& head = *heap.back();
       SwapRow(head, frame);
       TL_RETURN_IF_ERROR(frame.CountRow());
-      TL_RETURN_IF_ERROR(consume());
+      TL_RETURN_IF_ERROR(consume(head.stream));
       TL_ASSIGN_OR_RETURN(const bool has_row, AdvanceStream(result, head, frame));
       if (has_row) {
         std::ranges::push_heap(heap, is_later);

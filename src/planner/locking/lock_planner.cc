@@ -15,8 +15,8 @@ namespace {
 
 using expression::FunctionId;
 
-// The candidates beyond the limit that are read once others have taken the first ones.
-constexpr int64_t kSpareCandidateCount = 128;
+// The candidates beyond the limit that further passes read once others have taken the first ones.
+constexpr int64_t kSpareCandidateCounts[] = {128, 2048};
 
 struct GroupSummary {
   bool has_lock = false;
@@ -88,6 +88,27 @@ plan::NodePointer TakeFirstRows(Stream stream, const std::vector<plan::SortKey>&
   ApplyOrderAndLimit(keys, limit, stream, /*is_partial=*/true);
   stream.Close();
   return std::move(stream.node);
+}
+
+// Returns plans for more and more of the candidates `rows`. The last one has them all. Concurrent
+// statements compete for the same first candidates, so each may need many times its `limit`.
+std::vector<plan::NodePointer> PlanCandidatePasses(const Stream& rows,
+                                                   const std::vector<plan::SortKey>& keys,
+                                                   const plan::RowLimit& limit, SlotTable& slots) {
+  std::vector<plan::NodePointer> passes = {TakeFirstRows(rows, keys, limit)};
+  Stream pages = rows;
+  pages.is_ordered |= keys.empty();
+  ApplyPagination(slots, pages);
+  if (rows.is_open && !pages.is_open) {
+    passes.push_back(std::move(pages.node));
+    return passes;
+  }
+  for (const int64_t spare_count : kSpareCandidateCounts) {
+    const plan::RowLimit wide_limit{limit.count, expression::MakeConstant(Value::Int(spare_count))};
+    passes.push_back(TakeFirstRows(rows, keys, wide_limit));
+  }
+  passes.push_back(TakeFirstRows(rows, keys, std::nullopt));
+  return passes;
 }
 
 // Replaces `stream` by the distinct rows of `passes`. A limit above it keeps the later passes from
@@ -235,16 +256,14 @@ StatusOr<Stream> LockPlanner::PlanSkippingLocks(const LogicalQuery& query, const
   std::erase_if(unlocked.conditions, IsVolatile);
   TL_ASSIGN_OR_RETURN(Stream rows, joins_.PlanGroup(std::move(unlocked), order, {}));
   TL_RETURN_IF_ERROR(expressions_.ApplyResidual(rows));
-  std::vector<plan::SortKey> keys;
   std::vector<plan::NodePointer> passes;
   if (stops_early) {
-    TL_ASSIGN_OR_RETURN(keys,
+    TL_ASSIGN_OR_RETURN(const std::vector<plan::SortKey> keys,
                         ClausePlanner(statement_, expressions_, rows).ComputeSortKeys(query.order));
-    const plan::RowLimit wide_limit{query.limit->count,
-                                    expression::MakeConstant(Value::Int(kSpareCandidateCount))};
-    passes = {TakeFirstRows(rows, keys, query.limit), TakeFirstRows(rows, keys, wide_limit)};
+    passes = PlanCandidatePasses(rows, keys, *query.limit, statement_.slots);
+  } else {
+    passes = {TakeFirstRows(rows, {}, std::nullopt)};
   }
-  passes.push_back(TakeFirstRows(rows, keys, std::nullopt));
   // A lookup overwrites the slots of the candidates, which a running join would still need.
   if (group.sources.size() > 1 || group.sources[0]->kind != Source::Kind::kTable) {
     for (plan::NodePointer& pass : passes) pass = MakeNode(plan::Materialize{.input = pass});
