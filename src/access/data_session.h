@@ -54,7 +54,9 @@ struct StatementOptions {
   // they meet a concurrent write or are long. The next attempt should not set this.
   bool is_restartable = false;
   // If the statement is the victim of a deadlock, and no earlier one has taken locks, a call
-  // releases the locks and fails with RetryReason::kDeadlock. The transaction stays open.
+  // releases the locks and fails with RetryReason::kDeadlock. The transaction stays open. After
+  // earlier locks, this applies from the first call to several partitions on, and EndStatement()
+  // releases only the locks since then.
   bool restarts_after_deadlock = false;
   // It locks rows of a reference table exclusively, copy by copy, and so can deadlock with a reader
   // of several copies. `restarts_after_deadlock` then also applies after earlier statements have

@@ -14,6 +14,8 @@ namespace twinleaf::execution {
 namespace {
 
 constexpr int kMaxAttemptCount = 10;
+// This many lost deadlocks do not count as attempts. See journal/design/lock-order.md.
+constexpr int kUncountedDeadlockCount = 23;
 constexpr size_t kMaxHeldRowCount = 1024;
 
 class QueryBody : public StatementBody {
@@ -140,6 +142,8 @@ class StatementRunner : public CompiledStatement {
       TL_RETURN_IF_ERROR(check->Evaluate({}, *context.evaluation, &unused));
       warnings = earlier_warnings;
     }
+    // The writer of a reference table would lose all of them against overlapping readers.
+    int uncounted_deadlock_count = locks_all_copies_ ? 0 : kUncountedDeadlockCount;
     for (int attempt = 1;; ++attempt) {
       StatusOr<StatementResult> result = RunAttempt(attempt, context, sink);
       if (result.ok() || !access::GetRetryReason(result.status())) return result;
@@ -147,6 +151,11 @@ class StatementRunner : public CompiledStatement {
       context.evaluation->skipped_row_count = 0;
       if (context.undo_side_effects) TL_RETURN_IF_ERROR(context.undo_side_effects());
       if (!access::NeedsRestart(result.status())) return result;
+      if (access::GetRetryReason(result.status()) == access::RetryReason::kDeadlock &&
+          attempt > 1 && uncounted_deadlock_count > 0) {
+        --uncounted_deadlock_count;
+        --attempt;
+      }
     }
   }
 

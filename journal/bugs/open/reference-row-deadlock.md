@@ -11,8 +11,8 @@ got error 1213.
 make every child depend on one pair. A join must lock the copies beside its rows, so there the writer gives way: as the victim, its
 statement gives up its own locks and runs again, and first waits for the reader's copy. Its earlier statements keep their locks.
 
-**Cost:** A real deadlock of such a statement is reported only after nine more attempts. In a load with many such deadlocks, that
-cut commits to a third or a quarter.
+**Cost:** A real deadlock of such a statement was reported only after nine more attempts. In a load with many such deadlocks, that
+cut commits to a third or a quarter. Probes now [tell the two kinds of cycle apart](../../design/lock-order.md).
 
 **Open:** A locking `SELECT` that changes its session, as by assigning a user variable, is not run again after a deadlock. So
 `test_lock_of_a_reference_row_that_assigns_a_variable_only_waits` is expected to fail. And each attempt lets new readers in, so beside

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <utility>
 
 #include "access/retry_reason.h"
@@ -100,18 +101,18 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   if (!is_in_transaction_ || state_.repair_map == nullptr) {
     state_.repair_map = router_->repair_map();
   }
-  deadlock_policy_ = std::exchange(has_lost_deadlock_, false) ? DeadlockPolicy::kLastAttempt
-                                                              : DeadlockPolicy::kAbortTransaction;
+  deadlock_policy_ =
+      deadlock_count_ > 0 ? DeadlockPolicy::kLastAttempt : DeadlockPolicy::kAbortTransaction;
   if (options.restarts_after_deadlock && state_.transaction == nullptr) {
     deadlock_policy_ = DeadlockPolicy::kRestartStatement;
-  } else if (options.restarts_after_deadlock && options.locks_all_copies) {
-    deadlock_policy_ = DeadlockPolicy::kRevokeStatementLocks;
-    earlier_lock_program_count_ = state_.transaction->lock_program_ids.size();
   }
+  restarts_after_deadlock_ = options.restarts_after_deadlock;
+  if (options.locks_all_copies) MakeLocksRevocable();
   locks_all_copies_ = options.locks_all_copies;
   is_admitted_ = false;
   lock_wait_timeout_ = options.lock_wait_timeout;
   first_statement_call_number_ = last_call_number_ + 1;
+  if (deadlock_count_ == 0) first_attempt_call_number_ = first_statement_call_number_;
   state_.waiter.interruption = OkStatus();
   if (options.timeout == Duration::max()) return;
   timeout_timer_.Start(options.timeout, [this] {
@@ -120,6 +121,12 @@ void Session::BeginStatement(const access::StatementOptions& options) {
                   "Query execution was interrupted, maximum statement execution time exceeded"));
     state_.waiter.event.Notify();
   });
+}
+
+void Session::MakeLocksRevocable() {
+  if (!restarts_after_deadlock_ || deadlock_policy_ >= DeadlockPolicy::kRestartStatement) return;
+  deadlock_policy_ = DeadlockPolicy::kRevokeStatementLocks;
+  earlier_lock_program_count_ = state_.transaction->lock_program_ids.size();
 }
 
 StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
@@ -171,7 +178,6 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
       return state_.NoteFailure(result.status());
     }
     state_.transaction = nullptr;
-    has_lost_deadlock_ = true;
     return MakeDeadlockRestartError();
   }
   for (const access::Target& target : targets) router_->NoteSuccess(target.partition);
@@ -189,7 +195,13 @@ Status Session::EndStatement(Status status) {
   reads_.EndStatement();
   status = state_.NoteFailure(std::move(status));
   const bool will_restart = access::NeedsRestart(status);
-  if (!will_restart) contended_copy_.reset();
+  if (!will_restart) {
+    contended_copy_.reset();
+    deadlock_count_ = 0;
+  } else if (access::GetRetryReason(status) == access::RetryReason::kDeadlock &&
+             deadlock_count_ < UINT8_MAX) {
+    ++deadlock_count_;
+  }
   // The answer, or the error, may depend on a write that a lost lock would have excluded.
   if (is_in_transaction_ && state_.transaction != nullptr) {
     state_.NoteFailure(state_.transaction->CheckLocks(confirmed_partition_, &state_.waiter))

@@ -66,6 +66,9 @@ class Session final : public access::DataSession {
   Status AdmitCall(const Invocation& invocation);
 
   StatusOr<std::unique_ptr<access::CallResult>> CallWrite(const Invocation& invocation);
+  // Lets the statement release the locks of its further calls and run again, if that ends a
+  // deadlock. See journal/design/lock-order.md.
+  void MakeLocksRevocable();
   RowSharing ChooseRowSharing(const Invocation& invocation) const;
   // Makes the transaction the only user of the rows that it has changed, as in MySQL, if
   // `invocation` could read something that their locks protect.
@@ -106,12 +109,14 @@ class Session final : public access::DataSession {
   bool locks_all_copies_ = false;
   // Where an attempt of such a statement has lost a deadlock. The next one locks that copy first.
   std::optional<PartitionId> contended_copy_;
-  size_t earlier_lock_program_count_ = 0;  // Of the transaction, before the statement.
-  bool has_lost_deadlock_ = false;         // In the previous attempt of the statement.
+  size_t earlier_lock_program_count_ = 0;  // Of the transaction, before the revocable calls.
+  bool restarts_after_deadlock_ = false;
+  uint8_t deadlock_count_ = 0;  // See LockOptions::deadlock_count.
   bool is_admitted_ = false;
   Duration lock_wait_timeout_{};
   uint64_t last_call_number_ = 0;
   uint64_t first_statement_call_number_ = 0;
+  uint64_t first_attempt_call_number_ = 0;  // The same, before the statement lost any deadlock.
 };
 
 }  // namespace twinleaf::transaction

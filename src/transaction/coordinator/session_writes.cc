@@ -36,6 +36,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
     return result;
   }
   const uint64_t catalog_version = is_lock_only ? router_->catalog_version() : 0;
+  if (target_count > 1) MakeLocksRevocable();
   ++last_call_number_;
   List<uint32_t> indexes(target_count);
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -71,7 +72,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
 RowSharing Session::ChooseRowSharing(const Invocation& invocation) const {
   const Effect effect = invocation.program.effect;
   if (effect < Effect::kRowChange || !is_in_transaction_ || invocation.targets.size() != 1 ||
-      locks_all_copies_) {
+      locks_all_copies_ || deadlock_policy_ == DeadlockPolicy::kRevokeStatementLocks) {
     return RowSharing::kNone;
   }
   return effect == Effect::kIncrement ? RowSharing::kIncrements : RowSharing::kEarlyLockRelease;
@@ -120,8 +121,12 @@ Status Session::UpgradePartitionLocks(PartitionList& partitions) {
 
 LockOptions Session::MakeLockOptions(bool may_hold_locks) const {
   const int64_t timeout_milliseconds = lock_wait_timeout_ / std::chrono::milliseconds(1);
-  return {static_cast<uint64_t>(std::max<int64_t>(timeout_milliseconds, 0)), deadlock_policy_,
-          may_hold_locks};
+  const bool is_revocable = deadlock_policy_ == DeadlockPolicy::kRevokeStatementLocks;
+  return {.timeout_milliseconds = static_cast<uint64_t>(std::max<int64_t>(timeout_milliseconds, 0)),
+          .deadlock_policy = deadlock_policy_,
+          .may_hold_locks = may_hold_locks,
+          .deadlock_count = deadlock_count_,
+          .first_revocable_call_number = is_revocable ? first_attempt_call_number_ : 0};
 }
 
 void Session::FillWriteCall(Timestamp transaction, bool may_hold_locks, WriteCall& call) const {

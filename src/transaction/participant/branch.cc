@@ -154,12 +154,9 @@ void Branch::UndoCalls(uint64_t first_call_number) {
 }
 
 void Branch::RevokeLocks(uint64_t first_call_number) {
-  std::optional<LockSavepoint> savepoint;
-  for (; !lock_savepoints.empty() && lock_savepoints.back().first >= first_call_number;
-       lock_savepoints.pop_back()) {
-    savepoint = lock_savepoints.back().second;
-  }
-  if (savepoint && state_ == State::kIdle) partition->locks().RollBackLocks(*this, *savepoint);
+  if (lock_savepoint_call_number == 0 || lock_savepoint_call_number < first_call_number) return;
+  lock_savepoint_call_number = 0;
+  if (state_ == State::kIdle) partition->locks().RollBackLocks(*this, lock_savepoint);
 }
 
 Branch::CallWrites Branch::CopyCallWrites(uint64_t call_number) const {

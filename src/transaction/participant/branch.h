@@ -118,8 +118,10 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // Null until it has spilled. Once it is staged, these are the runs of `staged_set`.
   std::shared_ptr<const SpilledRuns> spilled_runs;
   std::map<uint64_t, std::shared_ptr<const SpilledOutput>> spilled_outputs;  // By call number.
-  // For each call with DeadlockPolicy::kRevokeStatementLocks, its number and the locks before it.
-  std::vector<std::pair<uint64_t, LockSavepoint>> lock_savepoints;
+  // The locks before the latest statement with DeadlockPolicy::kRevokeStatementLocks, and the
+  // number of that statement's first such call in this partition, or zero.
+  LockSavepoint lock_savepoint;
+  uint64_t lock_savepoint_call_number = 0;
 
   // The writes of the prepared transaction that has handed over a lock, until their outcome is
   // known. The branch runs nothing else and is not prepared before that.

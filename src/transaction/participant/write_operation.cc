@@ -42,9 +42,10 @@ WriteOperation::WriteOperation(ShardState* shard, Peer& peer, const WriteCall& c
     branch->argument_size = argument_size;
     branch->SetState(Branch::State::kRunning);
     if (program_ != nullptr) NoteTables(*branch, *program_);
-    if (call.lock_options.deadlock_policy == DeadlockPolicy::kRevokeStatementLocks &&
+    if (branch->lock_savepoint_call_number < call.lock_options.first_revocable_call_number &&
         call.call_number != 0) {
-      branch->lock_savepoints.emplace_back(call.call_number, branch->CreateLockSavepoint());
+      branch->lock_savepoint = branch->CreateLockSavepoint();
+      branch->lock_savepoint_call_number = call.call_number;
     }
     targets_.push_back({std::move(branch)});
   }

@@ -159,7 +159,7 @@ enum class DeadlockPolicy : uint8_t {
   // The transaction has no earlier locks, so its coordinator runs the statement again.
   kRestartStatement,
   // The same after earlier locks. The branches stay, and Rollback::releases_locks releases what the
-  // statement has locked.
+  // statement has locked. If the cycle passes through an earlier lock, it means kAbortTransaction.
   kRevokeStatementLocks,
 };
 
@@ -168,7 +168,11 @@ struct LockOptions {
   DeadlockPolicy deadlock_policy = DeadlockPolicy::kAbortTransaction;
   bool may_hold_locks = false;  // The transaction may have other locks, here or elsewhere.
   bool may_wait = true;         // If not, any conflict is errors::kLockNotAvailable at once.
-  TL_ENCODED_FIELDS(timeout_milliseconds, deadlock_policy, may_hold_locks, may_wait)
+  uint8_t deadlock_count = 0;   // The earlier attempts of the statement that were victims.
+  // With kRevokeStatementLocks, the first call of the statement's first attempt. Otherwise zero.
+  uint64_t first_revocable_call_number = 0;
+  TL_ENCODED_FIELDS(timeout_milliseconds, deadlock_policy, may_hold_locks, may_wait, deadlock_count,
+                    first_revocable_call_number)
 };
 
 // How far a program that changes one row may overlap with other writers of that row.
@@ -552,7 +556,10 @@ struct DeadlockProbe {
   uint32_t hop_count = 0;
   // Of `youngest`, which is the youngest of those with the highest rank.
   uint8_t victim_rank = 0;
-  TL_ENCODED_FIELDS(initiator, target, youngest, hop_count, victim_rank)
+  // The last wait on the path ends if `target` releases its locks from this call on. Zero if no
+  // such call is known.
+  uint64_t blocking_call_number = 0;
+  TL_ENCODED_FIELDS(initiator, target, youngest, hop_count, victim_rank, blocking_call_number)
 };
 
 // For the shard's statistics. It answers with a Reply to no request, which has the current limit.

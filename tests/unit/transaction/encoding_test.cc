@@ -129,11 +129,15 @@ TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
   const Call call{1, 2, 3, 4, "s", {{{5, 6}, true, "a"}}};
   EXPECT_EQ(EncodeToString(Read{call, 7, 8, true, false}),
             ParseHex("03 10000000 01020304 0173 01 0506 01 0161 07 08 01 00"));
-  const WriteCall write{
-      call, 7, {8, DeadlockPolicy::kRestartStatement, true, false}, 9, RowSharing::kIncrements,
-      true};
-  EXPECT_EQ(EncodeToString(WriteAndPrepare{write, {5, {5, 6}}}),
-            ParseHex("06 18000000 01020304 0173 01 0506 01 0161 07 08020100 09 02 01 05 020506"));
+  const WriteCall write{call,
+                        7,
+                        {8, DeadlockPolicy::kRestartStatement, true, false, 3, 4},
+                        9,
+                        RowSharing::kIncrements,
+                        true};
+  EXPECT_EQ(
+      EncodeToString(WriteAndPrepare{write, {5, {5, 6}}}),
+      ParseHex("06 1a000000 01020304 0173 01 0506 01 0161 07 080201000304 09 02 01 05 020506"));
   EXPECT_EQ(EncodeToString(Prepare{{1, 2, {5}, 3, 4}, {5, {5, 6}}}),
             ParseHex("12 0a000000 01 02 0105 03 04 05 020506"));
   EXPECT_EQ(

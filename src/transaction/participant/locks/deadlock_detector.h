@@ -17,6 +17,10 @@ void BreakUpgradeDeadlock(ShardState& shard, Branch& waiter);
 // Forwards `probe`, or ends the waiting branches of its victim.
 void ForwardDeadlockProbe(ShardState& shard, DeadlockProbe probe);
 
+// Returns the LockOwner::victim_rank of a request. A statement that can run again ranks above any
+// that cannot, and its rank falls with each deadlock that it has lost, so that it does not starve.
+uint8_t GetVictimRank(const LockOptions& options);
+
 }  // namespace twinleaf::transaction
 
 #endif  // TWINLEAF_TRANSACTION_PARTICIPANT_LOCKS_DEADLOCK_DETECTOR_H_

@@ -39,11 +39,6 @@ Status MakeLockNotAvailableError() {
       "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.");
 }
 
-uint8_t GetVictimRank(DeadlockPolicy policy) {
-  if (policy == DeadlockPolicy::kLastAttempt) return 0;
-  return policy == DeadlockPolicy::kAbortTransaction ? 1 : 2;
-}
-
 bool MayHaveEnded(const LockOwner* owner) {
   const auto& branch = static_cast<const Branch&>(*owner);
   return branch.is_decided() ||
@@ -247,8 +242,8 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
   count_waiter(1);
   const absl::Cleanup end_wait = [&] { count_waiter(-1); };
   branch_.has_short_lock_wait = GetWaitTimeout() < access::kMinDeadlockCheckedWait;
-  branch_.victim_rank = GetVictimRank(options_.deadlock_policy);
-  branch_.has_revocable_locks = options_.deadlock_policy == DeadlockPolicy::kRevokeStatementLocks;
+  branch_.victim_rank = GetVictimRank(options_);
+  branch_.first_revocable_call_number = options_.first_revocable_call_number;
   const bool can_be_in_cycle = !branch_.has_short_lock_wait && MayHoldLocks();
   if (can_be_in_cycle) BreakUpgradeDeadlock(shard_, branch_);
   const auto is_over = [&] {

@@ -80,6 +80,33 @@ bool Lock::IsHeldBy(const LockOwner& owner, LockMode required_mode) const {
   return (mode == required_mode || mode == LockMode::kExclusive) && HasHolder(owner);
 }
 
+bool BlocksAtSavepoint(const LockOwner& holder, const LockSavepoint& savepoint,
+                       const LockOwner& waiter) {
+  if (holder.has_spilled_locks) return true;
+  const auto earlier_locks = holder.held_locks | std::views::take(savepoint.key_count);
+  const auto later_upgrades = holder.upgraded_locks | std::views::drop(savepoint.upgrade_count);
+  const auto was_conflicting = [&](const Lock* lock, LockMode mode) {
+    return AreConflicting(
+        std::ranges::count(later_upgrades, lock) > 0 ? LockMode::kShared : lock->mode, mode);
+  };
+  if (const Lock* lock = waiter.awaited_lock; !lock->is_owner_lock()) {
+    return std::ranges::count(earlier_locks, lock) > 0 &&
+           was_conflicting(lock, waiter.awaited_mode);
+  }
+  if (waiter.blocked_request == nullptr) return true;
+  const LockedRange& request = *waiter.blocked_request;
+  const auto is_blocking_key = [&](const Lock* lock) {
+    return request.keys.Contains(lock->key) && was_conflicting(lock, request.mode);
+  };
+  const auto is_blocking_range = [&](const LockedRange& range) {
+    return AreConflicting(range.mode, request.mode) &&
+           (range.keys.Contains(request.keys.begin) || request.keys.Contains(range.keys.begin));
+  };
+  return std::ranges::any_of(earlier_locks, is_blocking_key) ||
+         std::ranges::any_of(holder.held_ranges | std::views::take(savepoint.range_count),
+                             is_blocking_range);
+}
+
 bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
                         access::LockWait wait, bool has_priority) {
   TL_CHECK(owner.awaited_lock == nullptr);

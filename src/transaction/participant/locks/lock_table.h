@@ -63,8 +63,7 @@ struct LockOwner
   bool has_short_lock_wait = false;
   // A deadlock aborts the youngest of its waiters with the highest rank.
   uint8_t victim_rank = 0;
-  // As the victim of a deadlock, it can give up only the locks of its statement.
-  bool has_revocable_locks = false;
+  uint64_t first_revocable_call_number = 0;  // From the LockOptions of its wait.
   // It waits ahead of the owners without priority.
   bool has_priority = false;
   // An exclusive lock whose only holder offers a handover is also granted to one that accepts it.
@@ -92,6 +91,11 @@ struct Lock {
   // How often the first waiter without priority has been passed.
   uint32_t bypass_count = 0;
 };
+
+// Returns whether `holder` would still block `waiter` after LockTable::RollBackLocks() to
+// `savepoint`. `holder` must be a holder of `waiter.awaited_lock`.
+bool BlocksAtSavepoint(const LockOwner& holder, const LockSavepoint& savepoint,
+                       const LockOwner& waiter);
 
 // The key locks and range locks of one partition. A range lock is equivalent to a lock of every key
 // in the range, whether or not it exists. See journal/design/range-locks.md.

@@ -266,8 +266,7 @@ Status SpillBranch(ShardState& shard, Branch& branch) {
   branch.SetSpilledRuns(std::move(runs));
   branch.partition->locks().RemoveSpilledLocks(branch, spills_ranges);
   // A spilled lock cannot be revoked.
-  for (auto& [call_number, savepoint] : branch.lock_savepoints)
-    savepoint = branch.CreateLockSavepoint();
+  branch.lock_savepoint = branch.CreateLockSavepoint();
   shard.branches.ReleaseSpilledMemory(branch);
 
   for (const RunKind kind : kRunKinds) TL_RETURN_IF_ERROR(MergeFullLevels(shard, branch, kind));
