@@ -16,6 +16,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Audit: no input reaches an abort](design/abort-audit.md)
 - [Atomic commit and exactly-once writes](design/atomic-commit.md)
 - [AUTO_INCREMENT without a master or a single pair](design/auto-increment.md)
+- [The cores of scans and compactions](design/background-affinity.md)
 - [Backup format and restore](design/backup.md)
 - [The baseline and what later changes gained](design/baseline.md)
 - [The binary log, and replication from MySQL](design/binary-log.md)
@@ -51,14 +52,18 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Large commits](design/large-commits.md)
 - [REPEATABLE READ without pinning every leaf](design/lazy-snapshots.md)
 - [Reading files for LOAD DATA](design/load-data.md)
+- [Finding the connection that holds a lock](design/lock-diagnostics.md)
 - [A quorum for the expiry of a table lock](design/lock-expiry-quorum.md)
+- [Locking in key order](design/lock-order.md)
 - [Lock scheduling and handover](design/lock-scheduling.md)
 - [The log archive](design/log-archive.md)
 - [Retaining and reading the log](design/log-retention.md)
 - [Witnesses store the records of a solo primary](design/log-witnesses.md)
+- [Lookup indexes and unsharded tables](design/lookup-indexes.md)
 - [Locks that pass to another session](design/lost-locks.md)
 - [The replicated map and the election](design/map-register.md)
 - [Module boundaries, fibers and the runtime](design/module-boundaries.md)
+- [Rotating the cluster secret, and testing upgrades](design/online-maintenance.md)
 - [Online schema changes](design/online-schema-changes.md)
 - [Own writes on top of a snapshot](design/own-writes.md)
 - [An ordered cache of pages above RocksDB](design/page-cache.md)
@@ -81,6 +86,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [How SQL answers are checked](design/sql-answers.md)
 - [SQL in the simulator](design/sql-in-the-simulator.md)
 - [Statements that were accepted without their effect](design/statements-without-effect.md)
+- [An LSM tree of our own beside RocksDB](design/storage-engine.md)
 - [Refills, dropped data and queues in RocksDB](design/storage-recovery.md)
 - [Table locks](design/table-locks.md)
 - [One dependency graph and one validator for published tables](design/table-validator.md)
@@ -97,9 +103,8 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
-- [The binary log omits the values that a schema change computes (open)](bugs/open/binary-log-omits-computed-values.md)
+- [The binary log stops at a transaction that exceeds the aggregator's memory (open)](bugs/open/binary-log-stops-at-large-transaction.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
-- [No search uses a global key with a prefix (open)](bugs/open/global-prefix-key-unused.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
@@ -137,6 +142,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A prepared TRUNCATE ran in another database](bugs/fixed/clients/prepared-statement-database.md)
 - [Six gaps in privilege checks](bugs/fixed/clients/privilege-gaps.md)
 - [Three protocol options differed from MySQL](bugs/fixed/clients/protocol-options.md)
+- [A burst of TLS logins stalled the connected clients](bugs/fixed/clients/reconnect-storm.md)
 - [A dropped account's connection became a new account](bugs/fixed/clients/recreated-account.md)
 - [REQUIRE NONE was ignored](bugs/fixed/clients/require-ssl-lockout.md)
 - [A value that was read and written back was corrupted](bugs/fixed/clients/result-character-set.md)
@@ -255,6 +261,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [FORCE committed a write that had got error 1213](bugs/fixed/recovery/force-revives-refused-write.md)
 - [FORCE revived rows that were deleted after a change of the primary key](bugs/fixed/recovery/force-revives-rows-deleted-after-key-change.md)
 - [FORCE commits a transaction that got error 1213](bugs/fixed/recovery/force-revives-withdrawn-commit.md)
+- [FORCE did not report the rows that a disk image from the middle of a key change lacked](bugs/fixed/recovery/force-trusts-image-from-index-build.md)
 - [A forced election made leaves delete the only copies of partitions](bugs/fixed/recovery/forced-master-deletes-moved-copies.md)
 - [A forced master reused table ids](bugs/fixed/recovery/forced-master-reuses-ids.md)
 - [A load, restore or backup reported success after a FORCE](bugs/fixed/recovery/job-across-force.md)
@@ -264,11 +271,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that failed during its removal left the map too early](bugs/fixed/recovery/removed-partner-as-evidence.md)
 - [The repair after FORCE numbered rows again](bugs/fixed/recovery/repair-repeats-numbering.md)
 - [The master dropped the only current copy for a leaf with an old disk](bugs/fixed/recovery/replica-dropped-for-old-disk.md)
+- [A restored pair lost older rows after a change of the keys](bugs/fixed/recovery/restored-pair-loses-rows-of-key-change.md)
 - [The repair after FORCE took 11 s for 20 tiny tables](bugs/fixed/recovery/slow-repair-of-many-partitions.md)
 - [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
 
 ## Fixed bugs: replication
 
+- [The binary log omitted the values that a schema change computes](bugs/fixed/replication/binary-log-omits-computed-values.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
@@ -343,6 +352,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SQL_CALC_FOUND_ROWS was refused with user-level locks](bugs/fixed/sql/found-rows-side-effects.md)
 - [A RANGE frame beyond the last date had only its peers](bugs/fixed/sql/frame-beyond-last-date.md)
 - [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
+- [No search used a global key with a prefix](bugs/fixed/sql/global-prefix-key-unused.md)
 - [Two names of one expression were one group key](bugs/fixed/sql/grouping-name-identity.md)
 - [HAVING took a column for a group key with an equal expression](bugs/fixed/sql/having-equal-column.md)
 - [INSERT IGNORE dropped a row that references itself](bugs/fixed/sql/ignore-drops-self-reference.md)
@@ -462,6 +472,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SKIP LOCKED skipped and locked the rows below an aggregate](bugs/fixed/transactions/skip-locked-derived-table.md)
 - [MIN() with SKIP LOCKED locked a row in each partition](bugs/fixed/transactions/skip-locked-extreme.md)
 - [SKIP LOCKED lost rows of a hash join](bugs/fixed/transactions/skip-locked-loses-rows.md)
+- [Concurrent SKIP LOCKED consumers read the whole queue](bugs/fixed/transactions/skip-locked-reads-backlog.md)
 - [A snapshot chose a reference table's copy on a failed leaf](bugs/fixed/transactions/snapshot-of-lost-reference-copy.md)
 - [A snapshot read a recreated table as empty](bugs/fixed/transactions/snapshot-of-recreated-table.md)
 - [A snapshot could not read a partition that it wrote after a move](bugs/fixed/transactions/snapshot-write-after-move.md)

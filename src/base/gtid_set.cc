@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/errors_binlog.h"
+#include "base/errors.h"
 
 namespace twinleaf {
 namespace {

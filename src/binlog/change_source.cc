@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "base/errors_binlog.h"
 #include "base/node_memory.h"
 #include "binlog/leaf_client.h"
 #include "execution/write/increment_update.h"

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "base/errors_binlog.h"
 #include "binlog/file_reader.h"
 #include "binlog/leaf_client.h"
 

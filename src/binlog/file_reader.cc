@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/errors_binlog.h"
+#include "base/errors.h"
 #include "base/gtid_set.h"
 #include "binlog/transaction_reader.h"
 #include "transaction/recovery/messages.h"

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "base/errors_binlog.h"
 #include "binlog/assignment.h"
 #include "binlog/file_reader.h"
 #include "topology/change_log_state.h"

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "base/errors_binlog.h"
 #include "binlog/file_index.h"
 #include "catalog/entry_format.h"
 #include "catalog/entry_keys.h"

@@ -5,7 +5,6 @@
 #include <charconv>
 
 #include "base/errors.h"
-#include "base/errors_binlog.h"
 #include "ddl/parallel.h"
 #include "io/fiber.h"
 #include "topology/change_log_state.h"

@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "access/key_class.h"
-#include "base/errors_binlog.h"
+#include "base/errors.h"
 #include "binlog/change_source.h"
 #include "binlog/row_events.h"
 #include "binlog/schema_history.h"

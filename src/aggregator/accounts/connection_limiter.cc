@@ -1,7 +1,7 @@
 #include "aggregator/accounts/connection_limiter.h"
 
 #include "aggregator/accounts/accounts.h"
-#include "base/errors_adoption.h"
+#include "base/errors.h"
 
 namespace twinleaf::aggregator {
 

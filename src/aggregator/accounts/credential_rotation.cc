@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "aggregator/replication/channel_store.h"
-#include "base/errors_adoption.h"
+#include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 #include "mysql/secret.h"

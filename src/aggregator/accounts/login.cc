@@ -3,7 +3,6 @@
 #include <string>
 
 #include "base/errors.h"
-#include "base/errors_adoption.h"
 #include "mysql/password.h"
 
 namespace twinleaf::aggregator {

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/errors_binlog.h"
+#include "base/errors.h"
 #include "binlog/activation.h"
 #include "binlog/dump.h"
 #include "binlog/file_reader.h"

@@ -8,7 +8,7 @@
 #include "aggregator/replication/binary_log.h"
 #include "aggregator/replication/channel_store.h"
 #include "aggregator/statements/handlers.h"
-#include "base/errors_binlog.h"
+#include "base/errors.h"
 #include "ddl/names.h"
 #include "mysql/secret.h"
 

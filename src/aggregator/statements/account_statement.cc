@@ -6,7 +6,6 @@
 
 #include "aggregator/statements/handlers.h"
 #include "base/errors.h"
-#include "base/errors_adoption.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 #include "sql/parser.h"

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "base/errors_binlog.h"
 #include "sql/formatter.h"
 
 namespace twinleaf::binlog {

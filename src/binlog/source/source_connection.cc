@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "base/errors_binlog.h"
 #include "binlog/event.h"
 
 namespace twinleaf::binlog {

@@ -11,7 +11,7 @@
 #include <cstdio>
 #include <filesystem>
 
-#include "base/errors_spill.h"
+#include "base/errors.h"
 #include "io/linux/durable_writer.h"
 #include "io/linux/epoll_loop.h"
 #include "io/linux/file_descriptor.h"

@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/errors_lsm.h"
+#include "base/errors.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/linux_disk.h"
 #include "io/linux/process_limits.h"

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/errors_lsm.h"
+#include "base/errors.h"
 #include "storage/lsm/entry_merger.h"
 #include "storage/lsm/table_source.h"
 

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <optional>
 
-#include "base/errors_lsm.h"
+#include "base/errors.h"
 
 namespace twinleaf::storage {
 namespace {

@@ -1,6 +1,6 @@
 #include "storage/lsm/table_loader.h"
 
-#include "base/errors_lsm.h"
+#include "base/errors.h"
 #include "storage/checkpointing_row_store.h"
 
 namespace twinleaf::storage {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/errors_lsm.h"
+#include "base/errors.h"
 #include "storage/lsm/bloom_filter.h"
 #include "storage/store_key.h"
 

@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/errors.h"
-#include "base/errors_spill.h"
 #include "transaction/coordinator/commit_decision.h"
 
 namespace twinleaf::transaction {

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/errors_lsm.h"
+#include "base/errors.h"
 
 namespace twinleaf::simulated_io {
 

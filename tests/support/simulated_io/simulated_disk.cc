@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/errors_spill.h"
+#include "base/errors.h"
 
 namespace twinleaf::simulated_io {
 namespace {

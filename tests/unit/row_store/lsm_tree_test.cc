@@ -6,7 +6,7 @@
 #include <latch>
 #include <random>
 
-#include "base/errors_lsm.h"
+#include "base/errors.h"
 #include "io/fiber.h"
 #include "io/linux/linux_runtime.h"
 #include "storage/lsm/non_blocking_reader.h"

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "base/errors_spill.h"
 #include "base/node_memory.h"
 #include "transaction/log/metadata.h"
 #include "transaction/participant/spill/branch_spiller.h"
