@@ -26,7 +26,11 @@ to a reference table is marked `LOCAL`, which `SHOW CREATE TABLE` preserves.
 
 A locking scan first locks the same ranges of the lookup index, in the same mode. A new row needs an entry there, so it cannot appear
 in a partition that the scan skips. A scan with a limit, with `SKIP LOCKED` or with alternative indexes may lock less than its ranges,
-so it uses no lookup. An insert writes its row and its entry in parallel. If it starts between the two calls of a locking search for
+so the lookup would block
+more writers. That is accepted for a limit or alternatives if the index was measured to be selective. With the foreign key to a
+tenant, it would serialize all updates of that tenant, so such a scan uses no lookup.
+
+An insert writes its row and its entry in parallel. If it starts between the two calls of a locking search for
 its value, and its row is in one of the searched partitions, the two deadlock. In return, two locking searches for one value now meet
 in one partition first, and no longer deadlock with each other.
 

@@ -152,14 +152,13 @@ class AdviceBuilder {
         best = &index;
       }
     }
-    const bool allows_lookup = !scan.lock || !scan.stops_early;
-    if (best == nullptr && allows_lookup) {
+    if (best == nullptr) {
       Add(search + " without an index",
           fmt::format("ALTER TABLE {0} ADD INDEX {1}; ANALYZE TABLE {0}", name, columns));
-    } else if (allows_lookup && best->lookup_part_count == 0 && !best->is_declared_local) {
+    } else if (best->lookup_part_count == 0 && !best->is_declared_local) {
       Add(search + " without a lookup index", "ANALYZE TABLE " + name);
     } else {
-      const uint32_t position = best != nullptr ? best->columns[0].position : positions[0];
+      const uint32_t position = best->columns[0].position;
       Add(search + " that no lookup index narrows",
           fmt::format("ALTER TABLE {} ADD SHARD KEY {}", name,
                       FormatColumns(table, {&position, 1})));

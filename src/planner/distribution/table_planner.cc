@@ -31,6 +31,27 @@ SlotSet GetLocatorSlots(const Source& source) {
   return slots;
 }
 
+// A lookup index that no foreign key needs is from ANALYZE TABLE.
+bool IsMeasuredSelective(const catalog::Table& table, const catalog::Index& index) {
+  return index.lookup_part_count != 0 &&
+         std::ranges::none_of(table.foreign_keys, [&](const catalog::ForeignKey& key) {
+           return index.StartsWith(key.columns);
+         });
+}
+
+// Returns whether the locking `scan` may lock its ranges of the lookup index of index `position`,
+// which keeps rows out of the other partitions. A scan that locks only a part of those ranges would
+// then block further writers: those of few rows if the index is selective, and otherwise all
+// writers of a frequent value.
+bool CanLockLookup(const plan::Scan& scan, uint32_t position) {
+  if (scan.lock->wait == plan::RowLock::Wait::kSkipLocked) return false;
+  const catalog::Index& index = scan.table->indexes[position];
+  const bool locks_same_ranges = scan.lock->is_acquired && !scan.stops_early &&
+                                 position == scan.index && scan.alternatives.empty() &&
+                                 index.CountWholeParts() == index.columns.size();
+  return locks_same_ranges || IsMeasuredSelective(*scan.table, index);
+}
+
 }  // namespace
 
 std::vector<plan::ColumnSlot> ListColumns(const Source& source, const SlotSet& slots) {
@@ -115,23 +136,23 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
 
 std::shared_ptr<const plan::PartitionLookup> TablePlanner::PlanPartitionLookup(
     const Source& source, const plan::Scan& scan, const ExpressionList& filters) {
-  // The locks of the entries keep rows out of the other partitions. They must block no writer that
-  // the locks of `scan` would admit.
-  if (scan.lock && (!scan.lock->is_acquired || scan.stops_early ||
-                    scan.lock->wait == plan::RowLock::Wait::kSkipLocked)) {
-    return nullptr;
-  }
   const catalog::Table& table = *source.table;
-  std::optional<optimizer::AccessPath> path =
-      optimizer::FindLookupPath(source, scan.index, filters);
+  const auto find_path = [&](uint32_t position) {
+    return !scan.lock || CanLockLookup(scan, position)
+               ? optimizer::FindLookupPath(source, position, filters)
+               : std::nullopt;
+  };
+  std::optional<optimizer::AccessPath> path = find_path(scan.index);
+  bool is_selective = path && IsMeasuredSelective(table, table.indexes[scan.index]);
   for (const uint32_t position : source.usable_indexes) {
-    if (!path && !scan.lock) path = optimizer::FindLookupPath(source, position, filters);
+    const bool is_other_selective = IsMeasuredSelective(table, table.indexes[position]);
+    if (path && (is_selective || !is_other_selective)) continue;
+    if (auto other = find_path(position)) {
+      path = std::move(other);
+      is_selective = is_other_selective;
+    }
   }
   if (!path || path->route.keys.size() > kMaxLookupKeyCount) return nullptr;
-  if (scan.lock && (!scan.alternatives.empty() || table.indexes[path->index].columns.size() !=
-                                                      table.indexes[scan.index].columns.size())) {
-    return nullptr;
-  }
 
   SlotTable& slots = statement_.slots;
   auto lookup = std::make_shared<plan::PartitionLookup>();

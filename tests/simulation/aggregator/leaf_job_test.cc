@@ -131,6 +131,23 @@ TEST_F(LeafJobTest, ASortedBuildSurvivesAMasterFailure) {
   });
 }
 
+TEST_F(LeafJobTest, AnalyzeTableBuildsALookupIndexDespiteALeafFailure) {
+  Execute("CREATE INDEX by_a ON t (a)");
+  Execute("SET GLOBAL auto_global_indexes = ON");
+  EXPECT_THAT(
+      ChangeUnderWrites("ANALYZE TABLE t", "merge runs", [this] { cluster_->GetLeaf(1).Kill(); }),
+      HasSubstr("Index 'by_a' now has a lookup index"));
+  // The join of few rows looks up each value by itself.
+  for (int first = 0; first < kRowCount; first += 3300) {
+    const std::string rows = fmt::format(
+        "(SELECT a FROM t WHERE id % 33 = 0 AND id >= {} ORDER BY id LIMIT 100) s", first);
+    const std::string join =
+        "SELECT COUNT(t.a), SUM(t.a) FROM " + rows + " LEFT JOIN t ON t.a = s.a";
+    EXPECT_THAT(Query("EXPLAIN " + join), HasSubstr("lookup("));
+    EXPECT_EQ(Query(join), Query("SELECT COUNT(a), SUM(a) FROM " + rows));
+  }
+}
+
 TEST_F(LeafJobTest, ASortedBuildReportsADuplicate) {
   Execute("UPDATE t SET a = 5 WHERE id = 9999");
   EXPECT_THAT(Query("CREATE UNIQUE INDEX by_a ON t (a)"),

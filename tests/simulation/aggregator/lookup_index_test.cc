@@ -6,6 +6,7 @@
 #include <string>
 
 #include "tests/simulation/aggregator/cluster_fixture.h"
+#include "tests/simulation/aggregator/forced_recovery_fixture.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -144,6 +145,31 @@ TEST_F(LookupIndexTest, AnalyzeTableFollowsTheMeasuredSelectivity) {
   EXPECT_EQ(Query("ANALYZE TABLE child"), "shop.child,analyze,status,OK");
 }
 
+TEST_F(LookupIndexTest, OnlyASelectiveLookupIsLockedBeyondTheRangesOfItsScan) {
+  Execute("INSERT INTO child SELECT 50 * a.n + b.n, 1, 50 * a.n + b.n FROM numbers a, numbers b");
+  Execute("CREATE INDEX amount ON child (amount)");
+  const auto other = Connect(0);
+  EXPECT_EQ(other->Query("SET innodb_lock_wait_timeout = 1"), "OK");
+  Execute("SET GLOBAL auto_global_indexes = ON");
+  for (const bool is_analyzed : {false, true}) {
+    for (const char* condition : {"parent_id = 1 AND amount = {}", "amount = {} LIMIT 2"}) {
+      const auto make_query = [&](int amount) {
+        return "SELECT id FROM child WHERE " + fmt::format(fmt::runtime(condition), amount) +
+               " FOR UPDATE";
+      };
+      SCOPED_TRACE(condition);
+      EXPECT_EQ(Query("EXPLAIN " + make_query(7)).find("partitions=all") == std::string::npos,
+                is_analyzed);
+      Execute("BEGIN");
+      EXPECT_EQ(Query(make_query(7)), "7");
+      EXPECT_EQ(other->Query(make_query(2000)), "2000");
+      EXPECT_THAT(other->Query("INSERT INTO child VALUES (-1, 1, 7)"), StartsWith("ERROR 1205"));
+      Execute("COMMIT");
+    }
+    EXPECT_THAT(Query("ANALYZE TABLE child"), HasSubstr("status,OK"));
+  }
+}
+
 TEST_F(LookupIndexTest, TheSuggestedDdlEndsAFanOut) {
   Execute("SET GLOBAL auto_global_indexes = ON");
   Execute(
@@ -168,6 +194,23 @@ TEST_F(LookupIndexTest, TheSuggestedDdlEndsAFanOut) {
     EXPECT_EQ(Query(statement), answer);
     EXPECT_EQ(Query("SELECT cause FROM information_schema.fan_out_statements"), "");
   }
+}
+
+TEST_F(ForcedRecoveryTest, TheRepairCorrectsALookupIndex) {
+  Execute("CREATE TABLE parent (id INT PRIMARY KEY) SELECT n AS id FROM numbers");
+  Execute("CREATE TABLE child (id INT PRIMARY KEY, parent_id INT REFERENCES parent (id))");
+  Execute("INSERT INTO child SELECT n, IF(n % 3 = 0, NULL, n) FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE child SET parent_id = IF(id % 3 = 1, NULL, 101 - id)");
+  ForceStaleLeaf();
+  for (int id = 1; id <= 100; ++id) {
+    EXPECT_EQ(Query(fmt::format("SELECT SUM(id) FROM child WHERE parent_id = {}", id)),
+              Query(fmt::format("SELECT SUM(id) FROM child WHERE parent_id + 0 = {}", id)));
+  }
+  ExpectConsistentEntries();
+  // An entry without a row would restrict its parent.
+  Execute("DELETE FROM child");
+  EXPECT_EQ(Query("DELETE FROM parent"), "OK 100");
 }
 
 }  // namespace
