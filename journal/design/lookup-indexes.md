@@ -42,6 +42,47 @@ measure is the mean number of rows with the value of a random row, which a singl
 share p of n rows adds p²n. The count of distinct values would hide it. The limits of 64 rows and a thousandth of the table are
 estimates and were not tuned. Times are excluded, because concurrent inserts all have the current one.
 
+## Measurements
+
+One client repeats an operation, with all nodes on one busy 32-core machine. The figures are milliseconds of CPU time of all nodes,
+less their idle rate: the range of three alternating runs of one binary, with the indexes declared `LOCAL` and without.
+
+| Operation | `LOCAL`, 4 leaves | `LOCAL`, 200 leaves | Lookup, 4 leaves | Lookup, 200 leaves |
+|---|---|---|---|---|
+| `SELECT` by the index | 0.42-0.59 | 47-71 | 0.22-0.44 | 0.26-0.44 |
+| `UPDATE` by the index | 3.0-3.7 | 240-289 | 0.49-0.82 | 0.59-0.74 |
+| Insert of a parent and a child | 0.71-1.2 | 1.5-2.5 | 0.88-1.1 | 1.7-2.2 |
+| The same, and the deletion of both | 4.9-5.8 | 225-352 | 1.7-2.8 | 2.8-4.0 |
+
+The first two lines are the best case: the indexed value equals the primary key, so an entry is in the partition of its row.
+With different values, on 20 leaves, a lookup index raises an insert and a delete by primary key from 1.1-1.3 to 2.8-2.9 ms, because
+both become distributed commits. The insert of a child was one already, and its change is within the noise. A `SKIP LOCKED` queue
+in an unsharded table took 1.6 ms on 4 leaves and 1.0 ms on 200, in one run.
+
+Single runs with a million children on 4 leaves, in wall time, with `LOCAL` and with the lookup index: `LOAD DATA` took 5.0 and 5.4 s,
+and a cascade to 100,000 children 2.3 and 4.3 s. `ANALYZE TABLE` built a lookup index in 1.0 s.
+
+## What went wrong
+
+- A cascade through a global index locked each child with a call of its own, which the new default would have applied to every
+  foreign key. It now reads 256 children in one call.
+- The test of entries with NULL passed without their special routing, for its one row. It now has a second row, which fails without it.
+
+## What still reaches every leaf
+
+The goal of making these operations five times cheaper is missed: none was changed. On 40 leaves and 8 aggregators, in single runs
+that include about 0.5 idle cores, no profile has a part whose removal would come near that factor.
+
+| Operation | CPU ms, aggregators and leaves | Profile | Design that was not built |
+|---|---|---|---|
+| Write to a reference table | 6 and 38 | Each partition has a copy. On a leaf, replication takes 18%, sends 14% and waiting for events 16% | One copy for each leaf thread |
+| `ORDER BY id DESC LIMIT 20` | 1.3 and 5.8 | The fragment is 42% of a leaf's time, so a bound that its partitions share would gain less than a factor of 1.7 | An index that is sharded by ranges |
+| `CREATE`, `ALTER` and `DROP TABLE` | 167 and 326 | Adopting map versions is 21% of a leaf's time, and replication 14% | Fewer map versions, and no barrier for a new table |
+
+On 4 leaves, those three schema changes take 79 ms of CPU time beside 2 tables and 272 ms beside 2,000. For each version, nodes
+decode the whole catalog (22%), write the whole map to a file (21%) and copy its entries (14%). A constant cost needs a catalog with
+shared structure, and a log of deltas in place of the files.
+
 ## Unsharded tables
 
 An unsharded table has an empty shard key. Unique keys, co-located joins and the online change of a shard key then need almost no
