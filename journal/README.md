@@ -23,6 +23,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Loading more rows than a transaction holds](design/bulk-load.md)
 - [Busy polling](design/busy-polling.md)
 - [Client sessions](design/client-sessions.md)
+- [Snapshots from a cluster clock](design/cluster-clock.md)
 - [Cluster versions](design/cluster-versions.md)
 - [Reading the code against what it relies on](design/code-review.md)
 - [One table of coercion rules, and function ids](design/coercion-table.md)

@@ -65,3 +65,4 @@ The same command and machine, with 10,000 rows. None of these has been improved.
 ## Removed
 
 They gave wrong answers under clock skew: see [the bug](../bugs/fixed/transactions/lazy-snapshot-with-clock-skew.md).
+The [cluster clock](cluster-clock.md) later made such snapshots correct.

@@ -75,6 +75,14 @@ void Node::OpenJobThreads() {
   }
 }
 
+void Node::OpenClockServer(const transaction::ClockServerOptions& options) {
+  // Polls must not queue behind statements: their round trip is the uncertainty of the clock.
+  const io::Environment environment = runtime_->CreateLoop("clock", Priority::kNormal);
+  clock_server_ = std::make_unique<transaction::ClockServer>(
+      environment, agent_->GetMessenger().AddShard(transaction::kClockShard, environment),
+      agent_->CreateClient(environment), options);
+}
+
 Status Node::OpenWitness() {
   const io::Environment environment = runtime_->CreateLoop("witness", Priority::kNormal);
   rpc::Transport* transport =
@@ -107,8 +115,10 @@ Status Node::OpenShard(const std::string& directory, leaf::Shard::Options option
   return OkStatus();
 }
 
-Status Node::OpenAggregator(const aggregator::ServerOptions& options) {
+Status Node::OpenAggregator(const aggregator::ServerOptions& options,
+                            const transaction::ClockServerOptions& clock_options) {
   TL_RETURN_IF_ERROR(OpenWitness());
+  OpenClockServer(clock_options);
   for (uint32_t i = 0; i < agent_->GetShardCount(); ++i) {
     aggregator::SqlThreadResources& thread = sql_threads_.emplace_back();
     thread.environment = runtime_->CreateLoop(fmt::format("sql-{}", i), Priority::kNormal);

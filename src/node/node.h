@@ -17,6 +17,7 @@
 #include "replication/witness/witness_options.h"
 #include "replication/witness/witness_server.h"
 #include "storage/row_store.h"
+#include "transaction/clock/clock_server.h"
 #include "transaction/coordinator/coordinator.h"
 #include "transaction/recovery/withdrawal_registry.h"
 
@@ -64,7 +65,8 @@ class Node {
   // Call one of these two, once. They block. The loops, transport, control client, store and
   // directory in `options` are filled in for each shard.
   Status OpenLeaf(leaf::Shard::Options options);
-  Status OpenAggregator(const aggregator::ServerOptions& options);
+  Status OpenAggregator(const aggregator::ServerOptions& options,
+                        const transaction::ClockServerOptions& clock_options = {});
 
   // Hands over the node's roles and drains its clients. Runs `callback` on one of its loops once
   // the process may exit. Thread-safe.
@@ -81,6 +83,7 @@ class Node {
   topology::ControlClient* CreateControlClient(const io::Environment& environment);
   Status OpenWitness();
   void OpenJobThreads();
+  void OpenClockServer(const transaction::ClockServerOptions& options);
   // On the loop and the transport of shard 0.
   Status OpenWithdrawalRegistry(const io::Environment& environment, rpc::Transport* transport,
                                 bool has_coordinators);
@@ -94,6 +97,7 @@ class Node {
   replication::WitnessOptions witness_options_;
   std::unique_ptr<replication::WitnessServer> witness_;
   std::unique_ptr<transaction::recovery::WithdrawalRegistry> withdrawal_registry_;
+  std::unique_ptr<transaction::ClockServer> clock_server_;
   std::vector<std::unique_ptr<storage::RowStore>> stores_;
   std::vector<std::unique_ptr<leaf::Shard>> shards_;
   std::vector<std::unique_ptr<transaction::Coordinator>> coordinators_;

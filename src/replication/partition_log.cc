@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "replication/replicated_log.h"
 #include "storage/write_batch.h"
 
 namespace twinleaf::replication {
@@ -31,7 +32,7 @@ Status PartitionLog::Replay(const storage::LogRecord& record, storage::FrameNumb
   if (record.position.epoch < committed_.epoch) return OkStatus();
   AddRecord(record.position, record.batch, frame);
   durable_lsn_ = last_.lsn;
-  return Commit(record.committed_lsn);
+  return Commit(record.committed_lsn, /*observer=*/nullptr);
 }
 
 bool PartitionLog::CanAppend(LogPosition position, std::string_view batch) const {
@@ -88,7 +89,7 @@ bool PartitionLog::UpdateDurableLsn(storage::FrameNumber durable_frame) {
   return durable_lsn_ != old_lsn;
 }
 
-Status PartitionLog::Commit(Lsn lsn) {
+Status PartitionLog::Commit(Lsn lsn, PrimaryObserver* observer) {
   lsn = std::min(lsn, durable_lsn_);
   if (lsn <= committed_.lsn) return OkStatus();
   for (auto record = records_.begin() + (committed_.lsn + 1 - GetFirstCachedLsn());
@@ -99,6 +100,7 @@ Status PartitionLog::Commit(Lsn lsn) {
       return status;
     }
     committed_ = position;
+    if (observer != nullptr) observer->HandleRecordApplied(id_, position.lsn, record->batch);
     cached_size_ += record->batch.size() + kRecordOverhead;
   }
   TrimCache();

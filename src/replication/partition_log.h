@@ -16,6 +16,8 @@
 
 namespace twinleaf::replication {
 
+class PrimaryObserver;
+
 // One copy's log of one partition. It keeps the uncommitted records (the tail) in memory, applies
 // records to the row store as they commit, and knows where older ones are in the write-ahead log.
 //
@@ -50,8 +52,9 @@ class PartitionLog {
   bool UpdateDurableLsn(storage::FrameNumber durable_frame);
 
   // Applies the records up to `lsn`, as far as they are durable. It stops at a record that waits
-  // for an ingestion; call it again when the store's ingestion listener runs.
-  Status Commit(Lsn lsn);
+  // for an ingestion; call it again when the store's ingestion listener runs. `observer` may be
+  // null.
+  Status Commit(Lsn lsn, PrimaryObserver* observer);
 
   // Forgets all records. The row store holds the partition up to `applied`.
   void Reset(LogPosition applied);

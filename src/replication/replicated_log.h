@@ -42,6 +42,12 @@ class PrimaryObserver {
   // protocol appends empty records of its own, so the observer's LSNs are not consecutive.
   virtual void HandleCommitted(PartitionId partition, Lsn lsn) = 0;
 
+  // These two concern every copy, replicas included. The first follows each RowStore::Apply(), and
+  // must not call the log. The second follows each RowStore::DropPartition().
+  virtual void HandleRecordApplied(PartitionId /*partition*/, Lsn /*lsn*/,
+                                   std::string_view /*batch*/) {}
+  virtual void HandleCopyDropped(PartitionId /*partition*/) {}
+
   // HasLease() was false for the partition and is true again.
   virtual void HandleLeaseRestored(PartitionId partition) = 0;
 

@@ -50,6 +50,13 @@ struct ShardContext {
   // delete the rows.
   void DiscardLog(PartitionLog& log, Task callback) const;
 
+  // Removes the partition `id` from the row store.
+  Status DropRows(PartitionId id) const {
+    Status status = store->DropPartition(id);
+    if (observer != nullptr) observer->HandleCopyDropped(id);
+    return status;
+  }
+
   // Returns whether damage of the log may have removed records that the map counts on.
   bool HasLostRecords(PartitionId id) const;
 

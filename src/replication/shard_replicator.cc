@@ -426,7 +426,7 @@ void ShardReplicator::DeleteCopy(LocalCopy& copy) {
   const PartitionId id = copy.state.log.id();
   spdlog::info("partition {}: deleting the copy, which has moved to another leaf", id);
   context_.DiscardLog(copy.state.log, [this, id] {
-    if (!context_.RequireSuccess(context_.store->DropPartition(id))) return;
+    if (!context_.RequireSuccess(context_.DropRows(id))) return;
     copy_index_.erase(id);
     copies_.erase(id);
     if (FindAssignedCopy(id) != nullptr) GetOrCreateCopy(id);

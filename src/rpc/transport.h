@@ -49,6 +49,7 @@ enum class Service : uint8_t {
   kWithdrawal,
   kChangeLog,
   kTask,
+  kClock,
   kCount
 };
 

@@ -6,6 +6,7 @@
 #include "rpc/frame.h"
 #include "storage/write_batch.h"
 #include "tests/fuzz/targets.h"
+#include "transaction/clock/clock_protocol.h"
 #include "transaction/protocol/protocol.h"
 #include "types/conversion.h"
 #include "types/format.h"
@@ -53,6 +54,10 @@ struct MessageSet {
 };
 
 using TransactionMessages = transaction::WithAllMessages<MessageSet>;
+using ClockMessages =
+    MessageSet<transaction::ClockDemand, transaction::ClockPoll, transaction::ClockSample,
+               transaction::ClockHeartbeat, transaction::ClockEnrollment,
+               transaction::ClockInvitation, transaction::ClockStop, transaction::ClockEnd>;
 
 }  // namespace
 
@@ -98,6 +103,7 @@ void FuzzNodeMessages(std::string_view input) {
   TL_CHECK(!frame.ok() || !frame->has_value() || (*frame)->GetEncodedSize() <= input.size());
   rpc::Hello::Parse({rpc::kHelloFrameType, input}).IgnoreError();
   TransactionMessages::CheckRoundTrip(input);
+  ClockMessages::CheckRoundTrip(input);
   storage::VisitMutations(input, [](const storage::Mutation& /*mutation*/) {});
 }
 

@@ -89,7 +89,7 @@ void SnapshotReceiver::FinishSnapshot() {
 }
 
 void SnapshotReceiver::ReplaceCopy() {
-  if (!context_->RequireSuccess(context_->store->DropPartition(copy_->log.id()))) return;
+  if (!context_->RequireSuccess(context_->DropRows(copy_->log.id()))) return;
   RunLoaderStep([this] { return loader_->Publish(); }, [this] { Install(); });
 }
 

@@ -169,7 +169,7 @@ void Primary::AdvanceCommit() {
   log_.LimitCache(needed_lsn, context_->max_cached_size_per_copy);
   const Lsn old_lsn = log_.committed().lsn;
   if (is_only_copy_ && lsn > old_lsn) lsn = WitnessStoredRecords(lsn);
-  if (lsn <= old_lsn || !context_->RequireSuccess(log_.Commit(lsn))) return;
+  if (lsn <= old_lsn || !context_->RequireSuccess(log_.Commit(lsn, context_->observer))) return;
   lsn = log_.committed().lsn;
   if (lsn == old_lsn) return;
   if (phase_ != Phase::kServing && lsn == log_.last().lsn) context_->schedule_advance();

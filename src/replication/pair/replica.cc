@@ -148,7 +148,7 @@ bool Replica::HandleSnapshotMessage(const PartitionMessage& section) {
 void Replica::AdvanceCommit() {
   const Lsn stored_lsn = std::min(matched_lsn_, log_.durable_lsn());
   const Lsn committed_lsn = std::min(primary_committed_lsn_, stored_lsn);
-  if (!context_->RequireSuccess(log_.Commit(committed_lsn))) return;
+  if (!context_->RequireSuccess(log_.Commit(committed_lsn, context_->observer))) return;
   const bool is_ingesting = log_.committed().lsn < committed_lsn;
   if (session_ != 0 && std::exchange(has_reported_ingestion_, is_ingesting) != is_ingesting) {
     peer_->Send(

@@ -78,7 +78,7 @@ Status ArchiveReplay::ReplaceCopy(
   io::AwaitCallback<bool>([this](auto callback) {
     context_.DiscardLog(log_, [callback]() mutable { callback(true); });
   });
-  status = context_.store->DropPartition(log_.id());
+  status = context_.DropRows(log_.id());
   if (status.ok()) io::RunOnWorker(workers, [&] { status = loader->Publish(); });
   if (!context_.RequireSuccess(status)) return status;
   context_.store->InstallPartition(log_.id(), std::move(metadata), position);
@@ -107,7 +107,7 @@ Status ArchiveReplay::CommitAppendedRecords() {
   while (log_.committed().lsn < archived_lsn_) {
     io::SleepFiber(kSyncPollInterval);
     log_.UpdateDurableLsn(context_.log_writer->durable_frame());
-    TL_RETURN_IF_ERROR(log_.Commit(archived_lsn_));
+    TL_RETURN_IF_ERROR(log_.Commit(archived_lsn_, context_.observer));
   }
   return OkStatus();
 }

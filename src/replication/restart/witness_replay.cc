@@ -161,7 +161,7 @@ bool WitnessReplay::ReplayLongestPrefix() {
 bool WitnessReplay::ReplayChain(const RecordChain& chain, Lsn last_lsn) {
   Lsn common_lsn = log_->FindCommonLsn(chain.epoch_ends);
   const Lsn committed_lsn = std::min(common_lsn, chain.committed_lsn);
-  if (!context_->RequireSuccess(log_->Commit(committed_lsn))) return false;
+  if (!context_->RequireSuccess(log_->Commit(committed_lsn, context_->observer))) return false;
   if (common_lsn >= last_lsn) return true;
   // Records stay in memory until they are applied, which waits for their sync or for an ingestion.
   if (run_ && log_->committed().lsn < committed_lsn) return false;

@@ -1,68 +1,47 @@
 #ifndef TWINLEAF_TRANSACTION_COORDINATOR_CLUSTER_SNAPSHOT_H_
 #define TWINLEAF_TRANSACTION_COORDINATOR_CLUSTER_SNAPSHOT_H_
 
-#include <absl/container/flat_hash_map.h>
+#include <cstdint>
 
-#include <span>
-#include <vector>
-
-#include "transaction/coordinator/request_batch.h"
 #include "transaction/coordinator/router.h"
 
 namespace twinleaf::transaction {
 
-// Called before request `index` of a round. A send takes about 20 microseconds, so a round to
-// hundreds of shards lets the other statements of the thread run in between.
-void PaceFanOut(size_t index);
-
-// One consistent state of several partitions, which their shards keep until it is destroyed.
+// One consistent state of several partitions: a PinnedSnapshot or a ClockSnapshot.
 class ClusterSnapshot {
  public:
-  explicit ClusterSnapshot(Router* router)
-      : router_(router), id_(router->clock().CreateTimestamp()) {}
   ClusterSnapshot(const ClusterSnapshot&) = delete;
   ClusterSnapshot& operator=(const ClusterSnapshot&) = delete;
-  ~ClusterSnapshot();
+  virtual ~ClusterSnapshot() = default;
 
-  // Pins those of `partitions` that are available, and fixes the timestamp. Fails only if it is
-  // interrupted. Call it once. `is_read_next` promises a read of all of them at once, or
-  // WaitForSeals(), which then carries the second round. `likely_missing` is missing_partitions()
-  // of the previous attempt, or empty.
-  Status Acquire(std::span<const PartitionId> partitions, bool is_read_next,
-                 std::span<const PartitionId> likely_missing, StatementWaiter* waiter);
+  // Returns the link on which `partition` is read, or null.
+  virtual Link* FindLink(PartitionId partition) const = 0;
 
-  // Returns once the shards have the timestamp, and drops those that fail. Until then, a shard with
-  // a slow clock can commit a new write below it. Fails only if it is interrupted.
-  Status WaitForSeals(StatementWaiter* waiter);
+  // Returns false if a read of `partition` is likely to fail.
+  virtual bool CanRead(PartitionId partition) const = 0;
 
-  // Returns the link on which `partition` is pinned, or null.
-  Link* FindLink(PartitionId partition) const;
+  // Names the snapshot in `call`.
+  void FillCall(Call& call) const {
+    call.snapshot_id = id_;
+    if (time_.generation != 0) call.snapshot_time = time_;
+  }
 
-  // Returns whether `partition` is pinned, and nothing suggests that its leaf has failed since.
-  bool CanRead(PartitionId partition) const;
-
-  // Notes that every shard has been sent a read with Read::releases_snapshot, and has answered.
-  void MarkReleased() { links_.clear(); }
-
-  // See SealSnapshot.
-  const List<PartitionId>& missing_partitions() const { return missing_partitions_; }
-  // Returns whether the first round did not name all of them. The shards then have not made up for
-  // the missing clocks, and a read of a row that was prepared at the pin is likely to fail.
-  bool has_unannounced_gap() const { return has_unannounced_gap_; }
   uint64_t id() const { return id_; }
-  Timestamp timestamp() const { return timestamp_; }
+  // The generation is zero for a pinned snapshot.
+  ClusterTime time() const { return time_; }
+  Timestamp timestamp() const { return time_.timestamp; }
   uint64_t catalog_version() const { return catalog_version_; }
 
- private:
+ protected:
+  explicit ClusterSnapshot(Router* router)
+      : router_(router), id_(router->clock().CreateTimestamp()) {}
+
   Router* router_;
-  const uint64_t id_;
-  Timestamp timestamp_ = 0;
+  ClusterTime time_;
   uint64_t catalog_version_ = 0;
-  List<PartitionId> missing_partitions_;
-  bool has_unannounced_gap_ = false;
-  std::vector<Link*> links_;
-  std::vector<uint64_t> generations_;  // Of `links_`, at the pin.
-  absl::flat_hash_map<PartitionId, Link*> links_by_partition_;
+
+ private:
+  const uint64_t id_;
 };
 
 }  // namespace twinleaf::transaction

@@ -88,6 +88,10 @@ Resolution ResolveCommit(Router& router, StatementWaiter& waiter, InDoubtTransac
   WaitUntil(router.environment().loop, progress->event, kClientTimeout,
             [&] { return progress->outcome.has_value(); });
   Resolution outcome = std::move(progress->outcome).value_or(Resolution());
+  if (outcome.state == TransactionState::kCommitted) {
+    router.cluster_clock().WaitUntilCommitHasPassed(
+        progress->commit.transaction, std::max(progress->commit.vote_timestamp, outcome.timestamp));
+  }
   const PartitionList& participants = progress->commit.participants;
   if (outcome.state == TransactionState::kAborted && progress->has_requested_withdrawal &&
       participants.size() > 1 &&

@@ -57,6 +57,12 @@ Status CommitRound::DecideOutcome(Timestamp clock) {
   }
   if (commit.missing_votes.empty()) {
     AnnounceCommit(router_, transaction_, commit.vote_timestamp, commit.participants);
+    // A vote reveals no commit, so RequestBatch has not waited for this one.
+    if (targets_.size() == 1) return OkStatus();
+    for (const Request& request : batch_.requests()) {
+      router_.cluster_clock().WaitUntilPassed(
+          {request.revealed_time.generation, commit.vote_timestamp});
+    }
     return OkStatus();
   }
   const PartitionId failed_partition = commit.missing_votes[0];

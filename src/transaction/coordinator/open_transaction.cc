@@ -139,6 +139,7 @@ Status OpenTransaction::Commit(StatementWaiter* waiter) {
     return RunLockValidation(std::nullopt, /*ends_branches=*/true, waiter);
   }
   for (const UsedLink& used : links_) router_->WaitForPrepareCapacity(*used.link);
+  router_->cluster_clock().RaiseClockAboveSnapshots();
   TL_RETURN_IF_ERROR(CheckPrimaries());
   if (needs_staging_) TL_RETURN_IF_ERROR(StageBranches(waiter));
   // Beside a write, a branch that only holds locks logs a prepare record too. If it merely

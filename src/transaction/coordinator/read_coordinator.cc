@@ -175,6 +175,7 @@ class ReadResult final : public access::CallResult {
       if (!request.outputs.empty()) break;
       if (!request.is_in_flight()) return OkStatus();
     }
+    session_->router->cluster_clock().WaitUntilPassed(request.revealed_time);
     request.current_chunk = std::move(request.outputs.front());
     request.outputs.erase(request.outputs.begin());
     if (request.is_in_flight()) request.link->channel.Send(AcknowledgeChunk{request.id});
@@ -217,12 +218,14 @@ void ReadCoordinator::EndStatement() {
 
 Status ReadCoordinator::AcquireTransactionSnapshot() {
   if (!has_transaction_snapshot_ || snapshot_ != nullptr) return OkStatus();
-  return AcquireSnapshot({});
+  if (!TryAcquireClockSnapshot()) return AcquirePinnedSnapshot({});
+  router_->cluster_clock().WaitUntilPassed(snapshot_->time());
+  return OkStatus();
 }
 
 void ReadCoordinator::FillWriteCall(Call& call) const {
   if (!has_transaction_snapshot_) return;
-  if (snapshot_ != nullptr) call.snapshot_id = snapshot_->id();
+  if (snapshot_ != nullptr) snapshot_->FillCall(call);
 }
 
 Link* ReadCoordinator::FindLink(PartitionId partition) const {
@@ -256,7 +259,38 @@ bool ReadCoordinator::CanReadAtTimestamp(const Invocation& invocation) const {
   return is_single_call_ && invocation.program.pinned_read_count == 0;
 }
 
-Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets) {
+bool ReadCoordinator::TryAcquireClockSnapshot() {
+  // With a fencing token, the snapshot must follow the fencing barrier of every shard.
+  if (!has_transaction_snapshot_ || state_.waiter.fencing_token != 0) return false;
+  topology::ClusterMapPointer map = router_->map();
+  const std::optional<ClusterTime> time =
+      router_->cluster_clock().ChooseSnapshotTime(router_->link_count());
+  if (time) snapshot_ = std::make_unique<ClockSnapshot>(router_, *time, std::move(map));
+  return time.has_value();
+}
+
+ClockSnapshot* ReadCoordinator::FindClockSnapshot() const {
+  return dynamic_cast<ClockSnapshot*>(snapshot_.get());
+}
+
+StatusOr<bool> ReadCoordinator::PrepareClockSnapshotRetry(const Status& failure,
+                                                          PartitionId partition,
+                                                          RetryState& retry) {
+  ClockSnapshot& snapshot = *FindClockSnapshot();
+  const bool is_refused = HasErrorCode(failure, errors::kNotServing);
+  if (is_refused && !std::ranges::binary_search(snapshot.ListMovedPartitions(), partition)) {
+    TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(partition, retry));
+    return true;
+  }
+  if (is_refused || access::GetRetryReason(failure) == access::RetryReason::kPartitionUnavailable) {
+    if (state_.transaction != nullptr) state_.transaction->copy_positions.erase(partition);
+    return snapshot.TryNextFormerCopy(partition);
+  }
+  router_->cluster_clock().ReportRefusedSnapshot(snapshot.time().generation);
+  return false;
+}
+
+Status ReadCoordinator::AcquirePinnedSnapshot(std::span<const access::Target> targets) {
   std::vector<PartitionId> partitions;
   const bool is_single_call = is_single_call_ && !has_transaction_snapshot_;
   if (is_single_call) {
@@ -269,7 +303,7 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
   List<PartitionId> likely_missing;
   int repetition_count = 0;
   for (RetryState retry;;) {
-    auto snapshot = std::make_unique<ClusterSnapshot>(router_);
+    auto snapshot = std::make_unique<PinnedSnapshot>(router_);
     TL_RETURN_IF_ERROR(snapshot->Acquire(partitions, is_single_call || has_transaction_snapshot_,
                                          likely_missing, &state_.waiter));
     // It does without the partitions that have failed, but waits for one that is moving.
@@ -321,7 +355,10 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
   const bool releases_snapshot =
       snapshot_ != nullptr && is_single_call_ && !has_transaction_snapshot_;
   if (snapshot_ != nullptr) {
-    message.snapshot_id = snapshot_->id();
+    snapshot_->FillCall(message);
+    if (const ClockSnapshot* snapshot = FindClockSnapshot()) {
+      message.moved_partitions = snapshot->ListMovedPartitions();
+    }
     message.has_newer_catalog =
         has_transaction_snapshot_ && snapshot_->catalog_version() != router_->catalog_version();
   }
@@ -358,6 +395,9 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
     if (size != 0) TL_RETURN_IF_ERROR(memory.Resize(size));
     if (has_all_replies) break;
   }
+  // The link of `failed` can recover during the wait.
+  const bool needs_rerouting = failed != nullptr && NeedsRerouting(*failed);
+  batch.WaitForRevealedCommits();
   if (failed == nullptr) {
     if (is_scan) {
       invocation.program.has_long_output =
@@ -365,7 +405,9 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
             return request.is_in_flight() || request.outputs.size() > 1;
           });
     }
-    if (releases_snapshot && state_.waiter.interruption.ok()) snapshot_->MarkReleased();
+    if (releases_snapshot && state_.waiter.interruption.ok()) {
+      dynamic_cast<PinnedSnapshot&>(*snapshot_).MarkReleased();
+    }
     return state_.waiter.interruption;
   }
   *refused = invocation.GetRefusedPartition(*failed);
@@ -373,7 +415,7 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
   if (HasErrorCode(failed->status, errors::kRetryable) && !failed->partitions.empty()) {
     router_->NoteStalledLeaf(failed->link->channel.endpoint().node_id);
   }
-  return NeedsRerouting(*failed) ? MakeErrorFromText(errors::kNotServing, "") : failed->status;
+  return needs_rerouting ? MakeErrorFromText(errors::kNotServing, "") : failed->status;
 }
 
 StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
@@ -383,8 +425,13 @@ StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
   if (invocation.program.kind == access::Program::Kind::kScan) {
     TL_ASSIGN_OR_RETURN(ticket, WaitForScanAdmission(invocation));
   }
+  const bool had_snapshot = snapshot_ != nullptr;
   const Status status = SendSnapshotReads(invocation, result->batch(), result->stream_memory());
   if (ticket) router_->scan_admission().EndRound(*ticket);
+  // A write that starts after the first read has returned must be above the snapshot.
+  if (!had_snapshot && snapshot_ != nullptr) {
+    router_->cluster_clock().WaitUntilPassed(snapshot_->time());
+  }
   TL_RETURN_IF_ERROR(status);
   return result;
 }
@@ -416,7 +463,7 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
   }
   bool has_met_write = false;
   for (RetryState retry;;) {
-    if (!has_earlier_read && NeedsSnapshot(invocation.targets)) {
+    if (!has_earlier_read && snapshot_ == nullptr && NeedsSnapshot(invocation.targets)) {
       // An unavailable target fails the call before any other shard is involved.
       const auto unusable = std::ranges::find_if(invocation.targets, [&](const auto& target) {
         return !IsUsable(router_->FindLink(target.partition));
@@ -427,12 +474,12 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
       }
       if (!has_met_write && CanReadAtTimestamp(invocation)) {
         read_timestamp_ = router_->clock().CreateTimestamp();
-      } else {
+      } else if (has_met_write || !TryAcquireClockSnapshot()) {
         // Threads that race here lose a decrement at worst.
         std::atomic<uint32_t>& pinned_count = invocation.program.pinned_read_count;
         pinned_count =
             has_met_write ? kPinnedReadCountAfterConflict : std::max<uint32_t>(pinned_count, 1) - 1;
-        TL_RETURN_IF_ERROR(AcquireSnapshot(invocation.targets));
+        TL_RETURN_IF_ERROR(AcquirePinnedSnapshot(invocation.targets));
       }
     }
     if (snapshot_ != nullptr && state_.transaction != nullptr) {
@@ -444,6 +491,10 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
     batch.Clear();
     const bool is_refused = HasErrorCode(status, errors::kNotServing);
     if (!is_refused && !access::NeedsRestart(status)) return status;
+    if (FindClockSnapshot() != nullptr) {
+      TL_ASSIGN_OR_RETURN(const bool can_retry, PrepareClockSnapshotRetry(status, refused, retry));
+      if (can_retry) continue;
+    }
     if (has_earlier_read && has_transaction_snapshot_) {
       return MakeError(errors::kRetryable,
                        "the transaction's snapshot is not available in partition {}; try again",

@@ -5,7 +5,8 @@
 #include <span>
 
 #include "access/data_session.h"
-#include "transaction/coordinator/cluster_snapshot.h"
+#include "transaction/coordinator/clock_snapshot.h"
+#include "transaction/coordinator/pinned_snapshot.h"
 #include "transaction/coordinator/session_state.h"
 
 namespace twinleaf::transaction {
@@ -44,7 +45,15 @@ class ReadCoordinator {
  private:
   bool NeedsSnapshot(std::span<const access::Target> targets) const;
   bool CanReadAtTimestamp(const Invocation& invocation) const;
-  Status AcquireSnapshot(std::span<const access::Target> targets);
+  // Returns false if the cluster clock is not running.
+  bool TryAcquireClockSnapshot();
+  // Returns null unless the snapshot is one of the cluster clock.
+  ClockSnapshot* FindClockSnapshot() const;
+  // Follows the failure of a read of the clock snapshot in `partition`. Returns whether to repeat
+  // the read with the same snapshot, or an error if the partition is unavailable.
+  StatusOr<bool> PrepareClockSnapshotRetry(const Status& failure, PartitionId partition,
+                                           RetryState& retry);
+  Status AcquirePinnedSnapshot(std::span<const access::Target> targets);
   StatusOr<std::optional<ScanAdmission::Ticket>> WaitForScanAdmission(const Invocation& invocation);
   Status SendSnapshotReads(const Invocation& invocation, RequestBatch& batch,
                            StreamReservation& memory);

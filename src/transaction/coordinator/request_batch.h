@@ -43,14 +43,24 @@ class RequestBatch {
   }
 
   // Waits until no request satisfies `is_awaited`, or until one satisfies `ends_wait`, which is
-  // then returned. If `is_interruptible`, an interruption ends the wait too.
+  // then returned. If `is_interruptible`, an interruption ends the wait too. It ends with
+  // WaitForRevealedCommits().
   template <typename IsAwaited, typename EndsWait>
   Request* Wait(bool is_interruptible, IsAwaited is_awaited, EndsWait ends_wait) {
     for (;; waiter_->event.Wait()) {
       const auto request = std::ranges::find_if(requests_, ends_wait);
-      if (request != requests_.end()) return &*request;
-      if (std::ranges::none_of(requests_, is_awaited)) return nullptr;
+      if (request != requests_.end() || std::ranges::none_of(requests_, is_awaited)) {
+        WaitForRevealedCommits();
+        return request != requests_.end() ? &*request : nullptr;
+      }
       if (is_interruptible && !waiter_->interruption.ok()) return nullptr;
+    }
+  }
+
+  // Waits until every later snapshot includes the commits that the replies so far can reveal.
+  void WaitForRevealedCommits() {
+    for (const Request& request : requests_) {
+      router_->cluster_clock().WaitUntilPassed(request.revealed_time);
     }
   }
 

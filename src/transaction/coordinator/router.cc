@@ -250,10 +250,11 @@ uint32_t Router::DefineProgramOnLink(Link& link, const access::Program& program)
 Link& Router::FindOrCreateLink(rpc::Endpoint endpoint) {
   Link*& link = links_by_endpoint_[endpoint];
   if (link == nullptr) {
-    link = links_
-               .emplace_back(std::make_unique<Link>(
-                   Link{Channel(transport_, endpoint, rpc::Service::kRequest)}))
-               .get();
+    link =
+        links_
+            .emplace_back(std::make_unique<Link>(Link{Channel(
+                transport_, endpoint, rpc::Service::kRequest, &cluster_clock_.payload_header())}))
+            .get();
   }
   return *link;
 }
@@ -329,6 +330,7 @@ void Router::HandleReply(Link& link, const Reply& reply) {
   request->has_reply = true;
   request->status = reply.status.ok() ? request->output_status : reply.status;
   request->timestamp = reply.timestamp;
+  request->revealed_time = reply.revealed_time;
   request->has_writes = reply.has_writes;
   request->has_increments = reply.has_increments;
   request->has_commit_dependency = reply.has_commit_dependency;

@@ -16,6 +16,7 @@
 #include "io/fiber.h"
 #include "replication/pair/acknowledgement_tracker.h"
 #include "topology/control_client.h"
+#include "transaction/clock/clock_client.h"
 #include "transaction/coordinator/scan_admission.h"
 #include "transaction/protocol/channel.h"
 #include "transaction/recovery/recovery_client.h"
@@ -71,6 +72,7 @@ struct Request {
   bool has_reply = false;
   Status status;  // errors::kInDoubt after a link failure.
   Timestamp timestamp = 0;
+  ClusterTime revealed_time;  // See Reply.
   bool has_writes = false;
   bool has_increments = false;
   bool has_commit_dependency = false;
@@ -105,6 +107,7 @@ class Router {
 
   // Returns null if the partition has no primary. `partition` is below partition_count().
   Link* FindLink(PartitionId partition) const { return routes_[partition].link; }
+  Link& FindOrCreateLink(rpc::Endpoint endpoint);
   PartitionEpoch GetEpoch(PartitionId partition) const {
     return {partition, routes_[partition].epoch};
   }
@@ -162,11 +165,13 @@ class Router {
 
   const io::Environment& environment() const { return environment_; }
   uint32_t partition_count() const { return routes_.size(); }
+  const topology::ClusterMapPointer& map() const { return control_->GetMap(); }
   uint64_t catalog_version() const { return control_->GetMap()->state().catalog().version(); }
   // The map, if it has partitions that are closed until their repair has ended, or else null.
   const topology::ClusterMapPointer& repair_map() const { return repair_map_; }
   uint64_t coordinator_id() const { return coordinator_id_; }
   HybridClock& clock() { return clock_; }
+  ClockClient& cluster_clock() { return cluster_clock_; }
   Resolver& resolver() { return resolver_; }
   recovery::RecoveryClient& recovery_client() { return recovery_client_; }
   ScanAdmission& scan_admission() { return scan_admission_; }
@@ -202,7 +207,6 @@ class Router {
     uint32_t version = 0;
   };
 
-  Link& FindOrCreateLink(rpc::Endpoint endpoint);
   void HandleMessages(const rpc::Message& message);
   // Returns null unless the request is in flight on `link`.
   Request* FindRequest(const Link& link, uint64_t request_id) const;
@@ -232,6 +236,8 @@ class Router {
   topology::ControlClient* control_;
   const uint64_t coordinator_id_;
   HybridClock clock_;
+  ClockClient cluster_clock_{environment_, transport_, control_, &clock_,
+                             [this](rpc::Endpoint shard) { SendPing(FindOrCreateLink(shard)); }};
   MonotonicTime clock_announcement_time_ = kNever;
   Timestamp announced_timestamp_ = 0;
   replication::AcknowledgementTracker acknowledgements_;

@@ -21,6 +21,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   const size_t target_count = invocation.targets.size();
   auto result = std::make_unique<WriteResult>(&state_, target_count);
   if (is_single_call_ && !is_in_transaction_ && state_.transaction == nullptr) {
+    router_->cluster_clock().RaiseClockAboveSnapshots();
     const std::optional<Status> status =
         target_count == 1 ? RunAutocommitWrite(invocation, result->GetLastChunk(0))
                           : TryInsertAndCommit(invocation);

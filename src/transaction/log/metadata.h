@@ -31,6 +31,7 @@ enum class MetadataKind : char {
   kOutcome = 'o',         // By transaction id: OutcomeValue. Aborted transactions have none.
   kRangeLocks = 'r',      // By the id of a prepared transaction: a List of RangeLockValue.
   kForcedRecovery = 'z',  // The state of a recovery after FORCE.
+  kClockIntervals = 'k',  // ClockIntervals.
 };
 
 // The state of a prepared branch's vote. It changes at most once.

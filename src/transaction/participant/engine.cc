@@ -42,8 +42,9 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
       assembler_(&shard_, &programs_, std::bind_front(&Engine::StartAssembledCall, this)),
       barrier_fibers_(shard_.environment.loop) {
   shard_.log->SetObserver(this);
-  shard_.transport->SetHandler(rpc::Service::kRequest,
-                               [this](const rpc::Message& message) { HandleRequests(message); });
+  shard_.transport->SetHandler(rpc::Service::kRequest, [this](const rpc::Message& message) {
+    if (clock_fence_.AdmitPayload(message)) HandleRequests(message);
+  });
   shard_.transport->SetHandler(rpc::Service::kResolution, [this](const rpc::Message& message) {
     HandleResolutionMessages(message);
   });
@@ -71,6 +72,8 @@ void Engine::HandlePrimaryStarted(PartitionId id, Epoch epoch) {
   HandlePrimaryStopped(id);
   auto partition = std::make_shared<Partition>(id, epoch, shard_.log, shard_.store, &shard_.clock);
   shard_.partitions[id] = partition;
+  shard_.history.HandlePrimaryStarted(*partition);
+  clock_fence_.HandlePrimaryStarted(*partition);
   if (!RecoverBranches(shard_, finalizer_, partition)) return HandlePrimaryStopped(id);
   forced_recovery_.HandlePrimaryStarted(*partition);
   ScheduleTick();
@@ -84,6 +87,7 @@ void Engine::HandlePrimaryStopped(PartitionId id) {
   const auto entry = shard_.partitions.extract(id);
   if (entry.empty()) return;
   Partition& partition = *entry.mapped();
+  shard_.history.HandlePrimaryStopping(entry.mapped());
   partition.Stop();
   const Status reason = MakeLostBranchError(id);
   for (const BranchPointer& branch : shard_.branches.ListPartition(partition)) {
@@ -131,15 +135,16 @@ void Engine::HandleRequests(const rpc::Message& message) {
   // The most frequent messages come first.
   using Handlers = MessageHandlers<
       &Engine::HandleRead, &Engine::HandleWriteAndCommit, &Engine::HandleOutcomeRelease,
-      &Engine::HandleWrite, &Engine::HandleResolve, &Engine::HandlePrepare,
-      &Engine::HandleCommitOnePhase, &Engine::HandleWriteAndPrepare, &Engine::HandleValidateLocks,
-      &Engine::HandleUpgradeLocks, &Engine::HandleStageWrites, &Engine::HandleRollback,
-      &Engine::HandlePing, &Engine::HandleReset, &Engine::HandleDefineProgram,
-      &Engine::HandleAcknowledgeChunk, &Engine::HandleCancel, &Engine::HandlePinSnapshot,
-      &Engine::HandleSealSnapshot, &Engine::HandleReleaseSnapshot,
-      &Engine::HandleSchemaVersionBarrier, &Engine::HandleDeadlockProbe,
-      &Engine::HandleReportShedding, &Engine::HandleFencingToken, &Engine::HandleCallPart,
-      &Engine::HandleFetchOutput, &Engine::HandleFetchWrites, &Engine::HandleStoreWrites>;
+      &Engine::HandleClockHeader, &Engine::HandleWrite, &Engine::HandleResolve,
+      &Engine::HandlePrepare, &Engine::HandleCommitOnePhase, &Engine::HandleWriteAndPrepare,
+      &Engine::HandleValidateLocks, &Engine::HandleUpgradeLocks, &Engine::HandleStageWrites,
+      &Engine::HandleRollback, &Engine::HandlePing, &Engine::HandleReset,
+      &Engine::HandleDefineProgram, &Engine::HandleAcknowledgeChunk, &Engine::HandleCancel,
+      &Engine::HandlePinSnapshot, &Engine::HandleSealSnapshot, &Engine::HandleRegisterSnapshot,
+      &Engine::HandleReleaseSnapshot, &Engine::HandleSchemaVersionBarrier,
+      &Engine::HandleDeadlockProbe, &Engine::HandleReportShedding, &Engine::HandleFencingToken,
+      &Engine::HandleCallPart, &Engine::HandleFetchOutput, &Engine::HandleFetchWrites,
+      &Engine::HandleStoreWrites>;
   bool is_in_range = true;
   const bool is_valid =
       Handlers::DispatchPayload(message.payload, [&](auto handler, const auto& request) {
@@ -164,6 +169,10 @@ void Engine::HandleResolutionMessages(const rpc::Message& message) {
       });
   if (!is_valid || !is_in_range) shard_.transport->CloseLink(message.sender);
   ScheduleTick();
+}
+
+void Engine::HandleClockHeader(Peer&, const ClockHeader& message) {
+  shard_.clock.ObserveTimestamp(message.clock);
 }
 
 void Engine::HandlePing(Peer& peer, const Ping& message) {
@@ -271,6 +280,12 @@ void Engine::HandlePinSnapshot(Peer& peer, const PinSnapshot& message) {
 
 void Engine::HandleSealSnapshot(Peer& peer, const SealSnapshot& message) {
   reads_.HandleSealSnapshot(peer, message);
+}
+
+void Engine::HandleRegisterSnapshot(Peer& peer, const RegisterSnapshot& message) {
+  const auto snapshot = std::make_shared<Snapshot>();
+  snapshot->registration = shard_.history.RegisterTimestamp(message.timestamp);
+  peer.snapshots[message.snapshot_id] = snapshot;
 }
 
 void Engine::HandleReleaseSnapshot(Peer& peer, const ReleaseSnapshot& message) {

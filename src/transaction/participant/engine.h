@@ -7,6 +7,7 @@
 #include "replication/replicated_log.h"
 #include "transaction/participant/call_assembler.h"
 #include "transaction/participant/change_log_service.h"
+#include "transaction/participant/clock_fence.h"
 #include "transaction/participant/commit/branch_finalizer.h"
 #include "transaction/participant/commit/commit_executor.h"
 #include "transaction/participant/commit/in_doubt_monitor.h"
@@ -39,6 +40,10 @@ class Engine final : public replication::PrimaryObserver {
   void HandleEpochChanged(PartitionId id, Epoch epoch) override;
   void HandlePrimaryStopped(PartitionId id) override;
   void HandleCommitted(PartitionId id, Lsn lsn) override;
+  void HandleRecordApplied(PartitionId id, Lsn lsn, std::string_view batch) override {
+    shard_.history.HandleRecordApplied(id, lsn, batch);
+  }
+  void HandleCopyDropped(PartitionId id) override { shard_.history.HandleCopyDropped(id); }
   void HandleLeaseRestored(PartitionId id) override;
   void HandleBlockedChanged(PartitionId id, bool is_blocked) override;
   bool HasLargeCommit(PartitionId id) override;
@@ -71,11 +76,13 @@ class Engine final : public replication::PrimaryObserver {
   // Snapshots.
   void HandlePinSnapshot(Peer& peer, const PinSnapshot& message);
   void HandleSealSnapshot(Peer& peer, const SealSnapshot& message);
+  void HandleRegisterSnapshot(Peer& peer, const RegisterSnapshot& message);
   void HandleReleaseSnapshot(Peer& peer, const ReleaseSnapshot& message);
   void HandleFetchOutput(Peer& peer, const FetchOutput& message);
   void HandleFetchWrites(Peer& peer, const FetchWrites& message);
   void HandleStoreWrites(Peer& peer, const StoreWrites& message);
   // Links and control.
+  void HandleClockHeader(Peer& peer, const ClockHeader& message);
   void HandlePing(Peer& peer, const Ping& message);
   void HandleReset(Peer& peer, const Reset& message);
   void HandleFencingToken(Peer& peer, const FencingToken& message);
@@ -115,6 +122,8 @@ class Engine final : public replication::PrimaryObserver {
   io::Timer tick_timer_;
   FencingBarrier fencing_barrier_{&shard_};
   TableLockFence table_lock_fence_{&shard_};
+  ClockFence clock_fence_{&shard_,
+                          [this](const rpc::Message& message) { HandleRequests(message); }};
   Resolver resolver_;
   StagedCommitter staged_committer_{&shard_};
   BranchFinalizer finalizer_{&shard_, &staged_committer_};

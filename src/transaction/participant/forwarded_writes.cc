@@ -51,6 +51,10 @@ void SendWrites(const ShardState& shard, Peer& peer, const FetchWrites& request)
 Status AddWritesToSnapshot(Peer& peer, const StoreWrites& request) {
   const auto snapshot = peer.snapshots.find(request.snapshot_id);
   if (snapshot == peer.snapshots.end()) return MakeErrorFromText(errors::kNotServing, "");
+  // A registration that was repeated after a link failure lacks the earlier batches.
+  if (!request.is_first && !snapshot->second->forwarded_writes.contains(request.partition)) {
+    return MakeErrorFromText(errors::kNotServing, "");
+  }
   Snapshot::ForwardedWrites& moved = snapshot->second->forwarded_writes[request.partition];
   const bool is_first = request.is_first || moved.writes == nullptr;
   size_t size = request.batch.size() + (is_first ? 0 : moved.memory.size());

@@ -73,6 +73,19 @@ bool MayHaveMissingParticipant(const WriteSet& write_set, std::span<const Partit
          });
 }
 
+// Returns zero if `call` reads the present state or a pinned snapshot.
+Timestamp GetRequestedTimestamp(const Read& call) {
+  return call.has_clock_snapshot() ? call.snapshot_time.timestamp : call.read_timestamp;
+}
+
+// Returns whether the row store and the overlay of `partition` can serve the clock snapshot of
+// `call`.
+bool HasSnapshotState(const ShardState& shard, Partition& partition, const Read& call) {
+  return !call.has_newer_catalog && call.moved_partitions.empty() &&
+         partition.clock_intervals().Contains(call.snapshot_time) &&
+         shard.history.IsUnchangedSince(partition.id(), call.snapshot_time.timestamp);
+}
+
 void NoteRunLength(const CachedProgram& program, bool is_long) {
   program.long_run_count = is_long ? std::min(program.long_run_count + 1, kMaxLongRunCount) : 0;
 }
@@ -150,11 +163,16 @@ class ReadExecutor::ReadOperation final : public Operation,
       status = RunAttempt(&thread);
     }
     if (resume_timer_.is_pending()) return;
+    // The primary has stopped before an outcome was known. Its successor has the snapshot too.
+    if (call_->has_clock_snapshot() && access::NeedsRestart(status) && !failed_id_ &&
+        !has_sent_chunk_) {
+      status = Refuse(call_->targets[0].partition.id);
+    }
     if (HasErrorCode(status, errors::kNotServing)) {
       RefuseRequest(refused_id_);
     } else if (!status.ok()) {
       Reply reply{.status = status};
-      if (stalled_id_) reply.partitions.push_back({*stalled_id_});
+      if (failed_id_) reply.partitions.push_back({*failed_id_});
       SendChunk(std::move(reply));
     } else {
       SendChunk({.chunk = output_});
@@ -234,7 +252,9 @@ class ReadExecutor::ReadOperation final : public Operation,
   // Updates `*thread` as the run moves on.
   Status RunAttempt(Thread* thread) {
     if (snapshot_ == nullptr) {
-      TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
+      TL_RETURN_IF_ERROR(call_->has_clock_snapshot() ? PinPastState()
+                         : call_->snapshot_id == 0   ? PinPresentState()
+                                                     : FindSealedSnapshot());
       TL_RETURN_IF_ERROR(OpenPartitions());
     }
     // The reads that waited with this one may have shown that the program is long.
@@ -270,7 +290,7 @@ class ReadExecutor::ReadOperation final : public Operation,
       shard_.WaitForClock(*partition);
       if (partition->pipeline().WaitForLease()) continue;
       if (!partition->is_writable()) return Refuse(partition->id());
-      stalled_id_ = partition->id();
+      failed_id_ = partition->id();
       return partition->MakeUnavailableError(errors::kRetryable);
     }
   }
@@ -299,6 +319,37 @@ class ReadExecutor::ReadOperation final : public Operation,
                                           ChoosePresentTimestamp(*snapshot_, shard_.clock)),
                     /*is_partial=*/true);
     if (can_share) executor_.ShareSnapshot(snapshot_);
+    return OkStatus();
+  }
+
+  // Fails with RetryReason::kSnapshotConflict if a target may have commits outside the snapshot's
+  // generation, and with RetryReason::kPartitionUnavailable if only its history is missing here.
+  Status PinPastState() {
+    const auto has_moved = [&](const Call::Target& target) {
+      return std::ranges::binary_search(call_->moved_partitions, target.partition.id);
+    };
+    List<Call::Target> served_targets;
+    std::ranges::remove_copy_if(call_->targets, std::back_inserter(served_targets), has_moved);
+    TL_RETURN_IF_ERROR(WaitForTargets(served_targets));
+    const Timestamp timestamp = call_->snapshot_time.timestamp;
+    auto snapshot = std::make_shared<Snapshot>();
+    for (const Call::Target& target : call_->targets) {
+      const PartitionId id = target.partition.id;
+      const auto& partition = shard_.FindServingPartition(target.partition);
+      const bool is_valid =
+          has_moved(target) || partition->clock_intervals().Contains(call_->snapshot_time);
+      if (is_valid &&
+          (has_moved(target) ? shard_.history.PinMovedState(id, timestamp, *snapshot)
+                             : shard_.history.PinState(partition, timestamp, *snapshot))) {
+        continue;
+      }
+      failed_id_ = id;
+      return MakeRetryError(is_valid ? access::RetryReason::kPartitionUnavailable
+                                     : access::RetryReason::kSnapshotConflict,
+                            "partition {} lacks the state at timestamp {}", id, timestamp);
+    }
+    snapshot->Seal(shard_.MakeVisibility(Visibility::Kind::kSnapshot, timestamp));
+    snapshot_ = std::move(snapshot);
     return OkStatus();
   }
 
@@ -343,10 +394,12 @@ class ReadExecutor::ReadOperation final : public Operation,
     const Peer* peer = FindPeer();
     if (peer == nullptr || is_cancelled()) return MakeCancelledError();
     own_writes_.clear();
+    const auto named = peer->snapshots.find(call_->snapshot_id);
+    const auto& forwarded_writes =
+        (named != peer->snapshots.end() ? named->second : snapshot_)->forwarded_writes;
     for (const Call::Target& target : call_->targets) {
-      const auto moved = snapshot_->forwarded_writes.find(target.partition.id);
-      if (moved != snapshot_->forwarded_writes.end() &&
-          moved->second.transaction == call_->transaction) {
+      const auto moved = forwarded_writes.find(target.partition.id);
+      if (moved != forwarded_writes.end() && moved->second.transaction == call_->transaction) {
         own_writes_.push_back(moved->second.writes);
         continue;
       }
@@ -473,7 +526,8 @@ class ReadExecutor::ReadOperation final : public Operation,
   bool waits_for_outcomes_ = false;
   List<std::shared_ptr<const WriteBuffer>> own_writes_;  // By target.
   std::string output_;
-  std::optional<PartitionId> stalled_id_;  // The target whose stalled log has failed the read.
+  // The target that has failed the read: its log is stalled, or it lacks the clock snapshot.
+  std::optional<PartitionId> failed_id_;
   PartitionId refused_id_ = 0;
   int block_wait_count_ = 0;
   size_t step_count_ = 0;  // Of the latest run.
@@ -496,14 +550,14 @@ ReadExecutor::ReadExecutor(ShardState* shard) : shard_(shard), fibers_(shard->en
 }
 
 void ReadExecutor::HandleRead(Peer& peer, const Read& call, const CachedProgramPointer& program) {
-  if (call.read_timestamp != 0) {
-    shard_->clock.ObserveTimestamp(call.read_timestamp);
+  if (const Timestamp timestamp = GetRequestedTimestamp(call); timestamp != 0) {
+    shard_->clock.ObserveTimestamp(timestamp);
     shard_->clock.CreateTimestamp();
   }
   std::optional<Thread> thread =
       IsExpectedToBeLong(*program) ? Thread::kScanLoop : Thread::kShardLoop;
   std::optional<storage::MissingBlock> missing_block;
-  if (thread == Thread::kShardLoop && call.snapshot_id == 0) {
+  if (thread == Thread::kShardLoop && (call.snapshot_id == 0 || call.has_clock_snapshot())) {
     thread = TryInlineRead(peer, call, *program, &missing_block);
   }
   if (!thread) return;
@@ -552,12 +606,13 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
   absl::InlinedVector<Partition*, 16> partitions;
   // The present state is read at the earliest timestamp that includes all known commits, which
   // leaves out nearly all records in flight.
-  Timestamp timestamp = call.read_timestamp;
+  const Timestamp requested_timestamp = GetRequestedTimestamp(call);
+  Timestamp timestamp = requested_timestamp;
   for (const Call::Target& target : call.targets) {
     Partition* partition = shard_->FindServingPartition(target.partition).get();
     if (partition == nullptr || !partition->schema_versions().CheckTables(program.tables).ok())
       return Thread::kShardLoop;
-    if (call.read_timestamp == 0) {
+    if (requested_timestamp == 0) {
       timestamp = std::max(timestamp, partition->versions().max_commit_timestamp());
     } else {
       partition->RaiseCeiling(timestamp);
@@ -568,13 +623,17 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
   for (size_t i = 0; i < partitions.size(); ++i) {
     const Partition& partition = *partitions[i];
     const auto own_writes = FindOwnWrites(*shard_, peer, call, call.targets[i]);
-    if (!own_writes.ok() || timestamp < partition.versions().max_applied_timestamp() ||
-        timestamp > partition.limits().committed_ceiling()) {
+    const bool has_state = call.has_clock_snapshot()
+                               ? HasSnapshotState(*shard_, *partitions[i], call)
+                               : timestamp >= partition.versions().max_applied_timestamp();
+    if (!own_writes.ok() || !has_state || timestamp > partition.limits().committed_ceiling()) {
       return Thread::kShardLoop;
     }
     run.AddView({{partition.id(), shard_->store, ReadMode::kCacheOnly,
                   &partition.versions().overlay(), own_writes->get()},
-                 shard_->MakeVisibility(Visibility::Kind::kTimestamp, timestamp),
+                 shard_->MakeVisibility(call.has_clock_snapshot() ? Visibility::Kind::kSnapshot
+                                                                  : Visibility::Kind::kTimestamp,
+                                        timestamp),
                  &run});
   }
   Reply reply{call.request_id};

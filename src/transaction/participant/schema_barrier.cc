@@ -81,9 +81,11 @@ void RaiseSchemaBarriers(ShardState& shard, Peer& peer,
   if (operation.is_cancelled()) return;
   for (const auto& partition : partitions) {
     if (!partition->is_writable()) return operation.RefuseRequest(partition->id());
+    const Timestamp timestamp = shard.clock.CreateTimestamp();
+    shard.history.HandleSchemaBarrierAppended(partition->id(), timestamp, request->minimum);
     partition->AppendRecord(
         {.type = RecordType::kSchemaBarrier,
-         .timestamp = shard.clock.CreateTimestamp(),
+         .timestamp = timestamp,
          .tables = {request->minimum},
          .internal_mutations = partition->schema_versions().RaiseBarrier(*request)},
         Urgency::kImmediate);

@@ -82,6 +82,8 @@ void ShardState::SendReply(Peer& peer, Reply& reply) const {
   if (reply.request_limit != 0) reply.request_limit += peer.lock_waiter_count;
   reply.scan_parallelism = options.scan_parallelism;
   reply.is_low_on_space = is_low_on_space;
+  if (clock_generation != 0)
+    reply.revealed_time = {clock_generation, history.max_visible_timestamp()};
   peer.channel.Send(reply);
 }
 

@@ -22,6 +22,7 @@
 #include "transaction/participant/options.h"
 #include "transaction/participant/partition/partition.h"
 #include "transaction/participant/program_cache.h"
+#include "transaction/participant/versions/shard_history.h"
 #include "transaction/participant/versions/snapshot.h"
 #include "transaction/protocol/channel.h"
 
@@ -178,8 +179,10 @@ struct ShardState : EngineDependencies {
   const EngineOptions options;
   HybridClock clock{environment.clock};
   absl::btree_map<PartitionId, std::shared_ptr<Partition>> partitions;
+  ClockGeneration clock_generation = 0;  // In which the shard is enrolled. See ClockFence.
   io::LongWorkScheduler long_work{environment};
   BranchTable branches{&options, &long_work};
+  ShardHistory history{this, environment.loop};
   ChangeLogPolicy change_log;
   // The disk has no room to spare for key change records, unless a copy is stale.
   bool is_low_on_space = false;

@@ -12,13 +12,15 @@ namespace twinleaf::transaction {
 // cost more than a whole request, so messages that nobody waits for are deferred.
 class Channel {
  public:
-  Channel(rpc::Transport* transport, rpc::Endpoint endpoint, rpc::Service service)
-      : transport_(transport), endpoint_(endpoint), service_(service) {}
+  // Each payload starts with the present contents of `header`, unless that is null.
+  Channel(rpc::Transport* transport, rpc::Endpoint endpoint, rpc::Service service,
+          const std::string* header = nullptr)
+      : transport_(transport), endpoint_(endpoint), service_(service), header_(header) {}
 
   template <typename Message>
   void Send(const Message& message) {
     transport_->Send(endpoint_, service_, [&](ByteWriter& writer) {
-      if (!deferred_.empty()) writer.WriteRaw(deferred_);
+      WritePrefix(writer);
       EncodeMessage(message, writer);
     });
     DropDeferred();
@@ -35,7 +37,7 @@ class Channel {
   // Returns whether deferred messages remain.
   bool Tick() {
     if (is_flush_due_ && ++deferred_tick_count_ >= kMaxDeferredTickCount) {
-      transport_->SendBytes(endpoint_, service_, deferred_);
+      transport_->Send(endpoint_, service_, [&](ByteWriter& writer) { WritePrefix(writer); });
       DropDeferred();
     }
     return is_flush_due_;
@@ -55,6 +57,11 @@ class Channel {
   static constexpr int kMaxDeferredTickCount = CountTicks(std::chrono::milliseconds(300));
   static constexpr size_t kMaxIdleCapacity = 1024;
 
+  void WritePrefix(ByteWriter& writer) const {
+    if (header_ != nullptr && !header_->empty()) writer.WriteRaw(*header_);
+    if (!deferred_.empty()) writer.WriteRaw(deferred_);
+  }
+
   void DropDeferred() {
     deferred_.clear();
     if (deferred_.capacity() > kMaxIdleCapacity) deferred_.shrink_to_fit();
@@ -65,6 +72,7 @@ class Channel {
   rpc::Transport* transport_;
   rpc::Endpoint endpoint_;
   rpc::Service service_;
+  const std::string* header_;
   std::string deferred_;
   bool is_flush_due_ = false;
   int deferred_tick_count_ = 0;

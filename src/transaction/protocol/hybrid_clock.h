@@ -22,7 +22,8 @@ class HybridClock {
 
   // Returns a timestamp above every one that was returned or observed before.
   Timestamp CreateTimestamp() {
-    latest_ = std::max(latest_ + 1, AdvancePhysicalTime(GetWallTimestamp()));
+    latest_ =
+        std::max(latest_ + 1, AdvancePhysicalTime(follows_wall_clock_ ? GetWallTimestamp() : 0));
     return latest_;
   }
 
@@ -31,6 +32,8 @@ class HybridClock {
     latest_ = timestamp;
     AdvancePhysicalTime(timestamp);
   }
+  // In a generation of the cluster clock, a fast wall clock would make every reply wait for it.
+  void SetFollowsWallClock(bool follows_wall_clock) { follows_wall_clock_ = follows_wall_clock; }
   bool LeadsWallClockBy(Duration lead) const {
     return latest_ > GetWallTimestamp() + lead / std::chrono::microseconds(1);
   }
@@ -61,6 +64,7 @@ class HybridClock {
 
   const io::Clock* clock_;
   Timestamp latest_ = 0;
+  bool follows_wall_clock_ = true;
   // The physical time was `base_timestamp_` at `base_time_`.
   Timestamp base_timestamp_ = 0;
   MonotonicTime base_time_;

@@ -37,6 +37,16 @@ inline constexpr size_t kMaxUnsplitChunkSize = 512 << 10;
 // See Participants::partitions.
 inline constexpr size_t kMaxSharedParticipantCount = 64;
 
+// See RegisterSnapshot.
+inline constexpr Duration kSnapshotRegistrationAge = std::chrono::seconds(1);
+
+// A timestamp in one generation of the cluster clock. Without a generation, it stands for none.
+struct ClusterTime {
+  ClockGeneration generation = 0;
+  Timestamp timestamp = 0;
+  TL_ENCODED_FIELDS(generation, timestamp)
+};
+
 // A partition, and its epoch in the sender's map.
 struct PartitionEpoch {
   PartitionId id = 0;
@@ -77,6 +87,17 @@ enum class MessageType : uint8_t {
   kFetchWrites,
   kStoreWrites,
   kFetchOutput,
+  kClockHeader,
+  kRegisterSnapshot,
+};
+
+// Starts every payload of a coordinator that has joined a generation of the cluster clock.
+struct ClockHeader {
+  static constexpr MessageType kType = MessageType::kClockHeader;
+  ClockGeneration generation = 0;
+  // Above every snapshot from before the join. The shard raises its own clock to this.
+  Timestamp clock = 0;
+  TL_ENCODED_FIELDS(generation, clock)
 };
 
 // In both directions, and only while the sender waits for the receiver.
@@ -122,6 +143,7 @@ struct Call {
     TL_ENCODED_FIELDS(partition, has_branch, arguments)
   };
 
+  bool has_clock_snapshot() const { return snapshot_time.generation != 0; }
   size_t GetArgumentSize() const {
     size_t size = shared_arguments.size();
     for (const Target& target : targets) size += target.arguments.size();
@@ -135,7 +157,10 @@ struct Call {
   uint64_t snapshot_id = 0;
   std::string_view shared_arguments;
   List<Target> targets;
-  TL_ENCODED_FIELDS(request_id, program_slot, transaction, snapshot_id, shared_arguments, targets)
+  // Set if the snapshot is not pinned, so that the shard takes it from its history.
+  ClusterTime snapshot_time;
+  TL_ENCODED_FIELDS(request_id, program_slot, transaction, snapshot_id, shared_arguments, targets,
+                    snapshot_time)
 };
 
 // Runs a read-only program. Without a snapshot it sees the shard's present state.
@@ -147,7 +172,10 @@ struct Read : Call {
   uint32_t chunk_window = 0;       // The output that may be unacknowledged, in units of kChunkUnit.
   bool releases_snapshot = false;  // This read is the snapshot's last.
   bool has_newer_catalog = false;  // The catalog has changed since the snapshot was pinned.
-  TL_ENCODED_FIELDS_AFTER(Call, read_timestamp, chunk_window, releases_snapshot, has_newer_catalog)
+  // Sorted. With `snapshot_time`: the partitions that are read on a former primary.
+  List<PartitionId> moved_partitions;
+  TL_ENCODED_FIELDS_AFTER(Call, read_timestamp, chunk_window, releases_snapshot, has_newer_catalog,
+                          moved_partitions)
 };
 
 // What follows if a request is chosen as the victim of a deadlock.
@@ -316,10 +344,13 @@ struct Reply {
   List<Partition> read_positions;
   // For a write, the parts that FetchOutput has for each of `partitions`. Empty if there are none.
   List<uint64_t> output_part_counts;
+  // Set while the shard is enrolled in a generation: at or above the commits that the reply can
+  // reveal. No client may learn of them before the cluster time has passed this.
+  ClusterTime revealed_time;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_commit_dependency, chunk, write_conflicts,
                     split_chunk_size, partitions, read_positions, needs_staging, is_draining,
-                    is_low_on_space, output_part_counts)
+                    is_low_on_space, output_part_counts, revealed_time)
 };
 
 // Large outputs of a write program precede their Reply, which omits them.
@@ -402,6 +433,15 @@ struct StoreWrites {
   bool is_first = false;  // It replaces the earlier batches.
   std::string_view batch;
   TL_ENCODED_FIELDS(request_id, snapshot_id, transaction, partition, is_first, batch)
+};
+
+// Makes a shard keep the states of all its copies at `timestamp` until ReleaseSnapshot. A snapshot
+// of the cluster clock sends it to every shard once it has reached kSnapshotRegistrationAge.
+struct RegisterSnapshot {
+  static constexpr MessageType kType = MessageType::kRegisterSnapshot;
+  uint64_t snapshot_id = 0;
+  Timestamp timestamp = 0;
+  TL_ENCODED_FIELDS(snapshot_id, timestamp)
 };
 
 struct ReleaseSnapshot {
@@ -576,7 +616,8 @@ using WithAllMessages =
              Reply, AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot, Rollback,
              ValidateLocks, StageWrites, CommitOnePhase, Prepare, Resolve, ResolveReply,
              OutcomeRelease, SchemaVersionBarrier, DeadlockProbe, ReportShedding, FencingToken,
-             CallPart, AcknowledgeCallPart, OutputPart, FetchWrites, StoreWrites, FetchOutput>;
+             CallPart, AcknowledgeCallPart, OutputPart, FetchWrites, StoreWrites, FetchOutput,
+             ClockHeader, RegisterSnapshot>;
 
 }  // namespace twinleaf::transaction
 

@@ -17,6 +17,9 @@ namespace twinleaf::transaction {
 // compares timestamps and adds durations to them, and close records map them to the wall time.
 using Timestamp = uint64_t;
 
+// Identifies one run of the cluster clock. It is random, and zero means none.
+using ClockGeneration = uint64_t;
+
 inline constexpr int kMicrosecondBitCount = 47;
 inline constexpr int kGenerationBitCount = 16;
 // The highest bit stays free, so that adding a duration to a valid timestamp cannot overflow.

@@ -16,6 +16,8 @@ bool HasValidTimestamps(const Message& message) {
   if constexpr (requires { message.timestamp; }) timestamp = std::max(timestamp, message.timestamp);
   if constexpr (requires { message.read_timestamp; })
     timestamp = std::max(timestamp, message.read_timestamp);
+  if constexpr (requires { message.snapshot_time; })
+    timestamp = std::max(timestamp, message.snapshot_time.timestamp);
   return timestamp <= kMaxTimestamp;
 }
 

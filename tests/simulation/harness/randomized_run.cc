@@ -69,6 +69,7 @@ ClusterOptions DrawClusterOptions(uint64_t seed) {
   options.engine.increment_training_count = 0;
   options.engine.scan_parallelism = 1 + random() % 2;
   if (random() % 4 == 0) options.witness_log_limit = random() % 3 * 15'000;
+  if (random() % 2 == 0) options.clock_server.min_pin_rate = 1;
   return options;
 }
 

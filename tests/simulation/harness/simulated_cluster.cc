@@ -96,6 +96,7 @@ SimulatedNode& SimulatedCluster::AddNode(const std::string& name, NodeOptions op
   options.server.storage = options_.server.storage;
   options.agent.shard_count = options_.shard_count;
   options.witness_log_limit = options_.witness_log_limit;
+  options.clock_server = options_.clock_server;
   for (const std::string host : {"aggregator-0", "aggregator-1", "leaf-0"}) {
     if (host != name) options.agent.join_addresses.push_back(host + ":1");
   }

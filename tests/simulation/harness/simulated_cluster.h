@@ -48,6 +48,7 @@ struct ClusterOptions {
   aggregator::ServerOptions server;
   bool instruments_calls = false;
   uint64_t witness_log_limit = replication::kDefaultWitnessLogLimit;
+  transaction::ClockServerOptions clock_server;
 };
 
 // Nodes are named "aggregator-0", "leaf-0" and so on; spares are the last leaves. Its functions

@@ -109,7 +109,7 @@ Status SimulatedNode::OpenNode() {
       replication::WitnessOptions{.log_limit = options_.witness_log_limit,
                                   .max_segment_size = 128 << 10});
   if (is_leaf()) return OpenLeaf();
-  TL_RETURN_IF_ERROR(node_->OpenAggregator(options_.server));
+  TL_RETURN_IF_ERROR(node_->OpenAggregator(options_.server, options_.clock_server));
   for (const auto& thread : node_->sql_threads()) clients_.emplace_back(thread.environment.loop);
   return OkStatus();
 }

@@ -28,6 +28,7 @@ struct NodeOptions {
   bool instruments_calls = false;
   // With zero, the loss of a leaf that has no replica needs FORCE.
   uint64_t witness_log_limit = replication::kDefaultWitnessLogLimit;
+  transaction::ClockServerOptions clock_server;
 };
 
 // One machine with a production node on it: a control agent, and leaf shards or SQL threads.

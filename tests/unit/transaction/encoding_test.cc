@@ -126,9 +126,9 @@ TEST(ChangeDecoderTest, RefusesACommitWithAMissingPart) {
 }
 
 TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
-  const Call call{1, 2, 3, 4, "s", {{{5, 6}, true, "a"}}};
+  const Call call{1, 2, 3, 4, "s", {{{5, 6}, true, "a"}}, {10, 11}};
   EXPECT_EQ(EncodeToString(Read{call, 7, 8, true, false}),
-            ParseHex("03 10000000 01020304 0173 01 0506 01 0161 07 08 01 00"));
+            ParseHex("03 13000000 01020304 0173 01 0506 01 0161 0a0b 07 08 01 00 00"));
   const WriteCall write{call,
                         7,
                         {8, DeadlockPolicy::kRestartStatement, true, false, 3, 4},
@@ -137,13 +137,13 @@ TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
                         true};
   EXPECT_EQ(
       EncodeToString(WriteAndPrepare{write, {5, {5, 6}}}),
-      ParseHex("06 1a000000 01020304 0173 01 0506 01 0161 07 080201000304 09 02 01 05 020506"));
+      ParseHex("06 1c000000 01020304 0173 01 0506 01 0161 0a0b 07 080201000304 09 02 01 05 020506"));
   EXPECT_EQ(EncodeToString(Prepare{{1, 2, {5}, 3, 4}, {5, {5, 6}}}),
             ParseHex("12 0a000000 01 02 0105 03 04 05 020506"));
   EXPECT_EQ(
       EncodeToString(Reply{
           .request_id = 1, .timestamp = 2, .has_writes = true, .partitions = {{5, 6, 7, "o"}}}),
-      ParseHex("08 17000000 01 01 02 00 01 00010000 00 00 00 01 050607016f 00 000000 00"));
+      ParseHex("08 19000000 01 01 02 00 01 00010000 00 00 00 01 050607016f 00 000000 00 0000"));
 }
 
 TEST(MessageEncodingTest, MessageCanLackOrGainTrailingFields) {

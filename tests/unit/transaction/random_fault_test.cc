@@ -66,8 +66,39 @@ void InjectFault(Cluster& cluster, bool shifts_clocks) {
   }
 }
 
+// Injects a fault that concerns the cluster clock. Most calls do nothing, so that generations last.
+void InjectClockFault(Cluster& cluster) {
+  simulated_io::Simulator& simulator = cluster.simulator();
+  std::mt19937_64& random = simulator.random();
+  const NodeId server = Cluster::GetClockServerId(0);
+  const NodeId node = random() % 2 == 0
+                          ? Cluster::GetLeafId(random() % Cluster::kLeafCount)
+                          : Cluster::GetAggregatorId(random() % Cluster::kAggregatorCount);
+  const auto toggle = [&](const auto& set_fault) {
+    set_fault(true);
+    simulator.Schedule(simulator.DrawDuration(1ms, random() % 8 == 0 ? 800ms : 60ms),
+                       [set_fault] { set_fault(false); });
+  };
+  const double rate = random() % 2 == 0 ? 0.95 : 1.045;
+  const uint64_t choice = random() % 64;
+  if (choice < 8) {
+    cluster.GetHost(choice < 2 ? server : node).SetClockRate(rate);
+  } else if (choice < 12) {
+    toggle([=, &cluster](bool is_on) { cluster.SetBlocked(node, server, is_on); });
+  } else if (choice < 16) {
+    toggle([=, &cluster](bool is_on) { cluster.SetBlocked(server, node, is_on); });
+  } else if (choice == 16) {
+    toggle([=, &cluster](bool is_on) { cluster.SetPaused(server, is_on); });
+  } else if (choice == 17) {
+    toggle([=, &cluster](bool is_on) { cluster.SetNodeDown(server, is_on); });
+  } else if (choice == 18) {
+    cluster.RestartClockServer(0);
+  }
+}
+
 // Returns the first violation.
-Status RunSeed(uint64_t seed, EngineOptions options = {}, bool logs_before_images = false) {
+Status RunSeed(uint64_t seed, EngineOptions options = {}, bool logs_before_images = false,
+               bool has_cluster_clock = false) {
   options.increment_training_count = seed % 4 == 0 ? 1 : 0;
   if (seed % 3 == 0) options.max_small_branch_size = options.max_time_slice_size = 1;
   if (seed % 6 == 0) {
@@ -77,6 +108,7 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}, bool logs_before_image
   std::vector<std::unique_ptr<workloads::Workload>> workloads;
   Cluster cluster(seed, options);
   if (logs_before_images) cluster.EnableBinaryLog();
+  if (has_cluster_clock) cluster.AddClockServers();
   simulated_io::Simulator& simulator = cluster.simulator();
   workloads.push_back(std::make_unique<workloads::ListWorkload>(&simulator, 10ms, 8));
   workloads.push_back(std::make_unique<workloads::TransferWorkload>(&simulator, 10ms, 8));
@@ -91,6 +123,7 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}, bool logs_before_image
   for (int i = 0; i < 60; ++i) {
     simulator.RunFor(simulator.DrawDuration(0ms, 150ms));
     InjectFault(cluster, /*shifts_clocks=*/true);
+    if (has_cluster_clock) InjectClockFault(cluster);
   }
   for (const auto& workload : workloads) workload->Stop();
   simulator.RunFor(15s);
@@ -111,13 +144,14 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}, bool logs_before_image
   return CheckLogs(cluster);
 }
 
-Status RunOrderSeed(uint64_t seed) {
-  const bool shifts_clocks = seed % 2 == 0;
+Status RunOrderSeed(uint64_t seed, bool has_cluster_clock = false) {
+  const bool shifts_clocks = seed % 2 == 0 || has_cluster_clock;
   EngineOptions options{.increment_training_count = 0};
   if (seed % 3 == 0) options.max_inline_step_count = 0;
   std::optional<workloads::OrderWorkload> workload;
   Cluster cluster(seed, options);
   simulated_io::Simulator& simulator = cluster.simulator();
+  if (has_cluster_clock) cluster.AddClockServers();
   workload.emplace(&simulator, 4ms, [=] { return !shifts_clocks; });
   for (int i = 0; i < 8; ++i) {
     const int aggregator = i % Cluster::kAggregatorCount;
@@ -127,6 +161,7 @@ Status RunOrderSeed(uint64_t seed) {
   for (int i = 0; i < 30; ++i) {
     simulator.RunFor(simulator.DrawDuration(0ms, 150ms));
     InjectFault(cluster, shifts_clocks);
+    if (has_cluster_clock) InjectClockFault(cluster);
   }
   workload->Stop();
   simulator.RunFor(15s);
@@ -175,7 +210,23 @@ TEST(RandomFaultTest, BeforeImagesAreThePrecedingValues) {
   CheckSeeds([](uint64_t seed) { return RunSeed(seed, {}, /*logs_before_images=*/true); });
 }
 
-TEST(RandomFaultTest, ReadsAgreeOnTheOrderOfCommits) { CheckSeeds(RunOrderSeed); }
+TEST(RandomFaultTest, ReadsAgreeOnTheOrderOfCommits) {
+  CheckSeeds([](uint64_t seed) { return RunOrderSeed(seed); });
+}
+
+TEST(RandomFaultTest, HistoriesWithTheClusterClockAreCorrect) {
+  CheckSeeds(
+      [](uint64_t seed) {
+        EngineOptions options;
+        if (seed % 5 == 0) options.max_unspilled_size = 100;
+        return RunSeed(seed, options, /*logs_before_images=*/false, /*has_cluster_clock=*/true);
+      },
+      /*default_seed_count=*/12);
+}
+
+TEST(RandomFaultTest, ReadsWithTheClusterClockAgreeOnTheOrderOfCommits) {
+  CheckSeeds([](uint64_t seed) { return RunOrderSeed(seed, /*has_cluster_clock=*/true); });
+}
 
 TEST(RandomFaultTest, CheckerDetectsRemovalOfOutcomeLookup) {
   EXPECT_TRUE(FindsViolation({.looks_up_outcomes = false}));

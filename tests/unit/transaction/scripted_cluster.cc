@@ -119,7 +119,7 @@ class ScriptedCluster::HoldingTransport final : public rpc::Transport {
     ByteWriter writer(&payload);
     encode(writer);
     const auto hold = holds.find(receiver.node_id);
-    if (hold != holds.end() &&
+    if (hold != holds.end() && service != rpc::Service::kClock &&
         (!hold->second.payloads.empty() ||
          WithAllMessages<MessageFinder>::ContainsMessage(payload, hold->second.first_types))) {
       hold->second.payloads.emplace_back(service, std::move(payload));
@@ -149,12 +149,12 @@ class ScriptedCluster::HoldingTransport final : public rpc::Transport {
 };
 
 struct ScriptedCluster::Node {
-  Node(ScriptedCluster* cluster, NodeId node_id)
+  Node(ScriptedCluster* cluster, NodeId node_id, ShardIndex shard = 0)
       : id(node_id),
         process(&cluster->GetHost(id)),
         environment(process.CreateLoop("main", io::Runtime::Priority::kNormal)),
         messenger({id, cluster->simulator_.random()() | 1, 1, GetAddress(id)}),
-        transport(messenger.AddShard(0, environment), &cluster->sent_count_),
+        transport(messenger.AddShard(shard, environment), &cluster->sent_count_),
         fibers(environment.loop) {
     control.node_id = id;
     TL_CHECK(messenger.Listen(environment).ok());
@@ -171,6 +171,7 @@ struct ScriptedCluster::Node {
   std::unique_ptr<Engine> engine;
   std::unique_ptr<Coordinator> coordinator;
   std::unique_ptr<recovery::WithdrawalRegistry> withdrawals;
+  std::unique_ptr<ClockServer> clock_server;
   io::FiberGroup fibers;
 };
 
@@ -200,22 +201,55 @@ ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options)
                                            /*has_coordinators=*/true)
             .value();
   }
-  for (const auto& node : nodes_) {
-    for (const auto& other : nodes_)
-      node->messenger.SetNodeAddress(other->id, GetAddress(other->id));
-  }
-  for (const auto& node : nodes_) {
-    topology::Node description;
-    description.set_id(node->id);
-    description.set_boot_id(node->transport.GetBootId());
-    topology::PutNode(state_, std::move(description));
-  }
+  for (const auto& node : nodes_) AddToMap(*node);
   for (PartitionId id = 0; id < kPartitionCount; ++id) StartPrimary(id, id % kLeafCount);
   simulator_.RunFor(1000us);
 }
 
 ScriptedCluster::~ScriptedCluster() {
   for (const auto& node : nodes_) node->process.Kill();
+}
+
+void ScriptedCluster::AddToMap(const Node& node) {
+  for (const auto& other : nodes_) {
+    other->messenger.SetNodeAddress(node.id, GetAddress(node.id));
+    GetNode(node.id).messenger.SetNodeAddress(other->id, GetAddress(other->id));
+  }
+  topology::Node description;
+  description.set_id(node.id);
+  description.set_boot_id(node.transport.GetBootId());
+  description.set_shard_count(1);
+  if (node.engine != nullptr) description.set_role(topology::Node::LEAF);
+  // A degraded aggregator is never the designated clock server.
+  description.set_is_degraded(node.coordinator != nullptr);
+  topology::PutNode(state_, std::move(description));
+}
+
+void ScriptedCluster::AddClockServers() {
+  for (int server = 0; server < kClockServerCount; ++server) RestartClockServer(server);
+  simulator_.RunFor(1000us);
+}
+
+void ScriptedCluster::RestartClockServer(int server) {
+  const NodeId id = GetClockServerId(server);
+  if (const auto former = std::ranges::find(nodes_, id, &Node::id); former != nodes_.end()) {
+    (*former)->process.Kill();
+    nodes_.erase(former);
+  }
+  Node& node = *nodes_.emplace_back(std::make_unique<Node>(this, id, kClockShard));
+  node.clock_server = std::make_unique<ClockServer>(
+      node.environment, &node.transport, &node.control, ClockServerOptions{.min_pin_rate = 1});
+  AddToMap(node);
+  PublishMap();
+}
+
+void ScriptedCluster::SetNodeDown(NodeId node_id, bool is_down) {
+  topology::FindMutableNode(state_, node_id)->set_is_down(is_down);
+  PublishMap();
+}
+
+bool ScriptedCluster::IsClockServing(int server) {
+  return GetNode(GetClockServerId(server)).clock_server->permits_snapshots();
 }
 
 ScriptedCluster::Node& ScriptedCluster::GetNode(NodeId node_id) {
@@ -247,16 +281,18 @@ void ScriptedCluster::ScheduleCommit(PartitionId partition) {
         if (log.is_paused || log.committed_count == log.records.size()) return;
         ++sync_count_;
         log.committed_count = log.records.size();
-        ApplyCommitted(partition);
+        ApplyCommitted(partition, log.primary);
         node.engine->HandleCommitted(partition, log.committed_count);
       });
 }
 
-void ScriptedCluster::ApplyCommitted(PartitionId partition) {
+void ScriptedCluster::ApplyCommitted(PartitionId partition, int leaf) {
   const PartitionLog& log = logs_[partition];
-  storage::RowStore& store = *GetNode(GetLeafId(log.primary)).store;
+  const Node& node = GetNode(GetLeafId(leaf));
+  storage::RowStore& store = *node.store;
   for (Lsn lsn = store.GetAppliedPositions()[partition].lsn; lsn < log.committed_count; ++lsn) {
     TL_CHECK(store.Apply(partition, {1, lsn + 1}, log.records[lsn]).ok());
+    node.engine->HandleRecordApplied(partition, lsn + 1, log.records[lsn]);
   }
 }
 
@@ -306,13 +342,19 @@ void ScriptedCluster::DeclareStopping(int leaf) {
   PublishMap();
 }
 
-void ScriptedCluster::StartMove(PartitionId partition, int leaf) {
+void ScriptedCluster::StartMove(PartitionId partition, int leaf, bool has_new_copy) {
   Node& source = GetNode(GetLeafId(GetPrimary(partition)));
   const Epoch epoch = logs_[partition].epoch;
-  source.engine->HandleDrainRequested(partition, [this, &source, partition, leaf, epoch] {
-    source.environment.loop->StartTimer(5000us, [this, &source, partition, leaf, epoch] {
+  source.engine->HandleDrainRequested(partition, [=, this, &source] {
+    source.environment.loop->StartTimer(5000us, [=, this, &source] {
       if (logs_[partition].epoch != epoch) return;
       source.engine->HandlePrimaryStopped(partition);
+      if (has_new_copy) {
+        Engine& target = *GetNode(GetLeafId(leaf)).engine;
+        target.HandlePrimaryStopped(partition);
+        ApplyCommitted(partition, leaf);
+        target.HandleCopyDropped(partition);
+      }
       FailOver(partition, leaf, PendingRecords::kKept);
     });
   });
@@ -322,7 +364,7 @@ void ScriptedCluster::StartPrimary(PartitionId partition, int leaf) {
   PartitionLog& log = logs_[partition];
   const size_t record_count = log.records.size();
   log = {leaf, log.epoch + 1, std::move(log.records), record_count};
-  ApplyCommitted(partition);
+  ApplyCommitted(partition, leaf);
   GetNode(GetLeafId(leaf)).engine->HandlePrimaryStarted(partition, log.epoch);
   PublishMap();
 }
@@ -411,6 +453,10 @@ void ScriptedCluster::SendPayload(NodeId sender, NodeId receiver, rpc::Service s
 
 void ScriptedCluster::BreakLink(NodeId first, NodeId second) {
   simulator_.fabric().BreakConnections(GetHostName(first), GetHostName(second));
+}
+
+void ScriptedCluster::SetBlocked(NodeId sender, NodeId receiver, bool is_blocked) {
+  simulator_.fabric().SetBlocked(GetHostName(sender), GetHostName(receiver), is_blocked);
 }
 
 void ScriptedCluster::SetPaused(NodeId node_id, bool is_paused) {

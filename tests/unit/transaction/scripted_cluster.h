@@ -10,6 +10,7 @@
 
 #include "tests/support/programs/key_value_program.h"
 #include "tests/support/simulated_io/simulator.h"
+#include "transaction/clock/clock_server.h"
 #include "transaction/coordinator/coordinator.h"
 #include "transaction/participant/engine.h"
 
@@ -21,10 +22,14 @@ class ScriptedCluster {
  public:
   static constexpr int kLeafCount = 3;
   static constexpr int kAggregatorCount = 2;
+  static constexpr int kClockServerCount = 2;
   static constexpr PartitionId kPartitionCount = 6;
 
   static NodeId GetLeafId(int leaf) { return 1 + leaf; }
   static NodeId GetAggregatorId(int aggregator) { return 101 + aggregator; }
+
+  // These aggregators run only a ClockServer. The first one that is not down is designated.
+  static NodeId GetClockServerId(int server) { return 51 + server; }
 
   // What happens at a failover to the records that the old primary has not committed.
   enum class PendingRecords { kLost, kKept };
@@ -35,6 +40,13 @@ class ScriptedCluster {
   // Runs `task` on a fiber of `aggregator`.
   void StartFiber(int aggregator, Task task);
   Coordinator& GetCoordinator(int aggregator);
+
+  // Without this call, every snapshot is pinned. One snapshot then starts a generation.
+  void AddClockServers();
+  // Replaces the server by one without any state.
+  void RestartClockServer(int server);
+  void SetNodeDown(NodeId node_id, bool is_down);
+  bool IsClockServing(int server);
 
   // While a log is paused, it commits nothing.
   void SetLogPaused(PartitionId partition, bool is_paused);
@@ -58,8 +70,9 @@ class ScriptedCluster {
 
   // Records in the map that `leaf` has begun a graceful stop.
   void DeclareStopping(int leaf);
-  // Drains the partition and then hands it to `leaf`.
-  void StartMove(PartitionId partition, int leaf);
+  // Drains the partition and then hands it to `leaf`. With `has_new_copy`, that leaf has none of
+  // the partition's earlier states.
+  void StartMove(PartitionId partition, int leaf, bool has_new_copy = false);
   int GetPrimary(PartitionId partition) const { return logs_[partition].primary; }
 
   // While a node's map is withheld, it keeps the one that it has.
@@ -76,6 +89,7 @@ class ScriptedCluster {
   std::string GetFirstHeldPayload(NodeId sender, NodeId receiver);
   void SendPayload(NodeId sender, NodeId receiver, rpc::Service service, std::string payload);
   void BreakLink(NodeId first, NodeId second);
+  void SetBlocked(NodeId sender, NodeId receiver, bool is_blocked);
 
   void SetPaused(NodeId node_id, bool is_paused);
   void Kill(NodeId node_id);
@@ -119,7 +133,8 @@ class ScriptedCluster {
 
   Node& GetNode(NodeId node_id);
   void ScheduleCommit(PartitionId partition);
-  void ApplyCommitted(PartitionId partition);
+  void AddToMap(const Node& node);
+  void ApplyCommitted(PartitionId partition, int leaf);
   void StartPrimary(PartitionId partition, int leaf);
   void PublishMap();
 

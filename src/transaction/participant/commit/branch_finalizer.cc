@@ -37,6 +37,7 @@ void BranchFinalizer::CommitPrepared(const BranchPointer& branch, Timestamp time
   }
   TL_CHECK(!branch->write_set->IsFinal(), "an undecided branch has an outcome");
   shard_->clock.ObserveTimestamp(timestamp);
+  shard_->history.HandleCommitDecided(timestamp);
   branch->partition->versions().CommitWriteSet(*branch->write_set, timestamp);
   ScheduleEnd(branch);
 }

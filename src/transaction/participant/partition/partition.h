@@ -8,6 +8,7 @@
 #include "storage/row_store.h"
 #include "transaction/participant/escrow/escrow_table.h"
 #include "transaction/participant/locks/lock_table.h"
+#include "transaction/participant/partition/clock_intervals.h"
 #include "transaction/participant/partition/commit_pipeline.h"
 #include "transaction/participant/partition/schema_versions.h"
 #include "transaction/participant/partition/timestamp_limits.h"
@@ -49,6 +50,7 @@ class Partition {
   LockTable& locks() { return locks_; }
   EscrowTable& escrow() { return escrow_; }
   DrainState& drain() { return drain_; }
+  ClockIntervals& clock_intervals() { return clock_intervals_; }
 
   // Returns whether a request that was routed with `epoch` may start. A request for an earlier
   // term is refused, because a later primary may have declared that it will never be applied.
@@ -125,6 +127,9 @@ class Partition {
   LockTable locks_;
   EscrowTable escrow_;
   DrainState drain_;
+  ClockIntervals clock_intervals_ =
+      FindMetadata<ClockIntervals>(metadata(), MetadataKey(MetadataKind::kClockIntervals))
+          .value_or(ClockIntervals());
   PendingTableWrites pending_table_writes_;
 };
 

@@ -64,6 +64,8 @@ class TimestampLimits {
   // At or above every timestamp that an earlier term has used or refused.
   Timestamp inherited_ceiling() const { return inherited_ceiling_; }
   Timestamp committed_ceiling() const { return committed_ceiling_; }
+  // At or above every change and vote that has been appended.
+  Timestamp max_change_timestamp() const { return max_change_timestamp_; }
   Lsn ceiling_lsn() const { return ceiling_lsn_; }
   // Of the last close record that was appended.
   Timestamp closed_timestamp() const { return closed_timestamp_; }

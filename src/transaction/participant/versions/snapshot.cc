@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "base/check.h"
 
@@ -54,6 +55,17 @@ void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp histor
   partition->versions().AddSubscriber(&pinned.write_sets);
 }
 
+void Snapshot::PinPastState(const std::shared_ptr<Partition>& partition, PastState state,
+                            std::shared_ptr<const MinimumSchemaVersions> minimum_versions) {
+  TL_CHECK(!is_sealed_);
+  PinnedPartition& pinned = partitions_[partition->id()];
+  pinned.partition = partition;
+  pinned.past_rows = std::move(state.rows);
+  pinned.minimum_versions = pinned.sealed_minimum_versions = std::move(minimum_versions);
+  pinned.write_sets = std::move(state.write_sets);
+  std::ranges::copy(partition->versions().write_sets(), std::back_inserter(pinned.write_sets));
+}
+
 void Snapshot::RemoveUncertainSets(absl::FunctionRef<bool(const WriteSet&)> is_certain) {
   TL_CHECK(!is_sealed_);
   for (auto& [id, pinned] : partitions_) {
@@ -78,7 +90,9 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
   is_sealed_ = true;
   visibility_ = visibility;
   for (auto& [id, pinned] : partitions_) {
-    pinned.sealed_minimum_versions = pinned.partition->schema_versions().minimum_versions();
+    if (pinned.past_rows == nullptr) {
+      pinned.sealed_minimum_versions = pinned.partition->schema_versions().minimum_versions();
+    }
     // Both lists are in the same order.
     auto next_uncertain = pinned.uncertain_sets.begin();
     for (const auto& write_set : pinned.write_sets) {
@@ -99,7 +113,8 @@ RowView Snapshot::CreateView(PartitionId partition, storage::ReadMode mode,
                              const WriteBuffer* own_writes, ReadController* controller) const {
   TL_CHECK(is_sealed_);
   const PinnedPartition& pinned = partitions_.at(partition);
-  return {{partition, rows_.get(), mode, &pinned.overlay, own_writes}, visibility_, controller};
+  storage::RowReader* rows = (pinned.past_rows != nullptr ? pinned.past_rows : rows_).get();
+  return {{partition, rows, mode, &pinned.overlay, own_writes}, visibility_, controller};
 }
 
 void Snapshot::Unsubscribe() {

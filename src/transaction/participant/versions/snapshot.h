@@ -10,6 +10,7 @@
 #include "base/node_memory.h"
 #include "storage/row_store.h"
 #include "transaction/participant/partition/partition.h"
+#include "transaction/participant/versions/partition_history.h"
 #include "transaction/participant/versions/row_view.h"
 
 namespace twinleaf::transaction {
@@ -21,6 +22,7 @@ class Snapshot {
  public:
   struct PinnedPartition {
     std::shared_ptr<Partition> partition;
+    std::shared_ptr<storage::RowReader> past_rows;                         // Set by PinPastState().
     std::shared_ptr<const MinimumSchemaVersions> minimum_versions;         // As of Pin().
     std::shared_ptr<const MinimumSchemaVersions> sealed_minimum_versions;  // As of Seal().
     Timestamp max_applied_timestamp = 0;                                   // As of Pin().
@@ -39,6 +41,8 @@ class Snapshot {
   };
 
   explicit Snapshot(storage::RowStore& store) : rows_(store.CreateSnapshot()) {}
+  // A snapshot for PinPastState() only.
+  Snapshot() = default;
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
   ~Snapshot() { Unsubscribe(); }
@@ -47,6 +51,11 @@ class Snapshot {
   // write sets above `history_start`, as far as the partition remembers them.
   void Pin(const std::shared_ptr<Partition>& partition,
            Timestamp history_start = std::numeric_limits<Timestamp>::max());
+
+  // Like Pin(), with `state` and `minimum_versions` in place of the present ones. Seal() must
+  // follow in the same task, with their timestamp.
+  void PinPastState(const std::shared_ptr<Partition>& partition, PastState state,
+                    std::shared_ptr<const MinimumSchemaVersions> minimum_versions);
 
   // Before Seal(): notes the uncertain sets that commit after the reader began, if they commit
   // above its timestamp.
@@ -74,6 +83,8 @@ class Snapshot {
   const std::map<PartitionId, PinnedPartition>& partitions() const { return partitions_; }
 
   std::map<PartitionId, ForwardedWrites> forwarded_writes;
+  // For RegisterSnapshot, whose object has no partitions. See ShardHistory::RegisterTimestamp().
+  std::shared_ptr<const void> registration;
 
  private:
   void Unsubscribe();

@@ -34,6 +34,11 @@ void VersionStore::StartApplying(const WriteSet& write_set) {
   history_start_ = std::max(history_start_, write_set.timestamp());
 }
 
+std::shared_ptr<WriteSet> VersionStore::FindPendingSet(Lsn lsn) const {
+  const auto record = std::ranges::lower_bound(pending_records_, lsn, {}, &PendingRecord::lsn);
+  return record != pending_records_.end() && record->lsn == lsn ? record->write_set : nullptr;
+}
+
 void VersionStore::HandleCommitted(Lsn lsn) {
   for (; !pending_records_.empty() && pending_records_.front().lsn <= lsn;
        pending_records_.pop_front()) {

@@ -37,6 +37,8 @@ class VersionStore {
   void AwaitRecord(Lsn lsn, RecordType type, std::shared_ptr<WriteSet> write_set) {
     pending_records_.push_back({lsn, type, std::move(write_set)});
   }
+  // Returns the set that awaits record `lsn`, or null.
+  std::shared_ptr<WriteSet> FindPendingSet(Lsn lsn) const;
   void HandleCommitted(Lsn lsn);
   // Gives the undecided write sets the state kUnknown.
   void Stop();

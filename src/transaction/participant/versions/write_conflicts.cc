@@ -26,6 +26,13 @@ std::vector<std::string> ListNewKeys(const Branch& branch, uint64_t call_number)
 // Returns null if the shard lacks the branch's partition in the snapshot of `call`.
 std::shared_ptr<Snapshot> FindSnapshot(const ShardState& shard, const Branch& branch,
                                        const Call& call) {
+  if (call.has_clock_snapshot()) {
+    auto snapshot = std::make_shared<Snapshot>();
+    const Timestamp timestamp = call.snapshot_time.timestamp;
+    if (!shard.history.PinState(branch.partition, timestamp, *snapshot)) return nullptr;
+    snapshot->Seal(shard.MakeVisibility(Visibility::Kind::kSnapshot, timestamp));
+    return snapshot;
+  }
   const Peer* peer = shard.FindPeer(branch.peer_id);
   if (peer == nullptr) return nullptr;
   const auto entry = peer->snapshots.find(call.snapshot_id);
@@ -54,6 +61,10 @@ bool RemoveEqualKeys(RowView first, RowView second, std::vector<std::string>& ke
 void RemoveUnchangedKeys(ShardState& shard, const Branch& branch, const Call& call,
                          std::vector<std::string>& keys) {
   const PartitionId id = branch.partition->id();
+  if (call.has_clock_snapshot() && branch.partition->versions().write_sets().empty() &&
+      shard.history.IsUnchangedSince(id, call.snapshot_time.timestamp)) {
+    return keys.clear();
+  }
   const std::shared_ptr<Snapshot> snapshot = FindSnapshot(shard, branch, call);
   if (snapshot == nullptr) return;
   const Visibility latest = shard.MakeVisibility(Visibility::Kind::kLatest, shard.clock.latest());

@@ -1,4 +1,4 @@
-#include "transaction/coordinator/cluster_snapshot.h"
+#include "transaction/coordinator/pinned_snapshot.h"
 
 #include <algorithm>
 
@@ -11,13 +11,13 @@ void PaceFanOut(size_t index) {
   if (index > 0 && index % kRequestsPerTimeSlice == 0) io::YieldFiber();
 }
 
-ClusterSnapshot::~ClusterSnapshot() {
-  for (Link* link : links_) router_->DeferMessage(*link, ReleaseSnapshot{id_});
+PinnedSnapshot::~PinnedSnapshot() {
+  for (Link* link : links_) router_->DeferMessage(*link, ReleaseSnapshot{id()});
 }
 
-Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is_read_next,
-                                std::span<const PartitionId> likely_missing,
-                                StatementWaiter* waiter) {
+Status PinnedSnapshot::Acquire(std::span<const PartitionId> partitions, bool is_read_next,
+                               std::span<const PartitionId> likely_missing,
+                               StatementWaiter* waiter) {
   catalog_version_ = router_->catalog_version();
   RequestBatch batch(router_, waiter);
   size_t available_count = 0;
@@ -37,7 +37,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
   for (Request& request : batch.requests()) {
     PaceFanOut(links_.size());
     router_->StartRequest(request);
-    PinSnapshot message{request.id, id_, !needs_all_partitions || !announced_missing.empty()};
+    PinSnapshot message{request.id, id(), !needs_all_partitions || !announced_missing.empty()};
     message.missing_partitions = announced_missing;
     message.partitions.reserve(request.target_indexes.size());
     for (const PartitionId partition : request.target_indexes) {
@@ -54,7 +54,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
   links_by_partition_.reserve(available_count);
   for (const Request& request : batch.requests()) {
     if (!request.status.ok()) continue;
-    timestamp_ = std::max(timestamp_, request.timestamp);
+    time_.timestamp = std::max(time_.timestamp, request.timestamp);
     for (const PartitionId id : request.partitions) links_by_partition_[id] = request.link;
   }
   const bool is_partial = links_by_partition_.size() < router_->partition_count();
@@ -64,7 +64,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
     }
     has_unannounced_gap_ = !std::ranges::includes(announced_missing, missing_partitions_);
   }
-  const SealSnapshot seal{id_, timestamp_, is_partial, missing_partitions_};
+  const SealSnapshot seal{id(), time_.timestamp, is_partial, missing_partitions_};
   for (const Request& request : batch.requests()) {
     if (!request.has_reply || !request.status.ok()) continue;
     is_read_next ? router_->DeferMessage(*request.link, seal) : request.link->channel.Send(seal);
@@ -72,7 +72,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
   return OkStatus();
 }
 
-Status ClusterSnapshot::WaitForSeals(StatementWaiter* waiter) {
+Status PinnedSnapshot::WaitForSeals(StatementWaiter* waiter) {
   RequestBatch batch(router_, waiter);
   for (Link* link : links_) {
     if (IsUsable(link)) batch.AddTarget(link, 0);
@@ -96,13 +96,13 @@ Status ClusterSnapshot::WaitForSeals(StatementWaiter* waiter) {
   return waiter->interruption;
 }
 
-bool ClusterSnapshot::CanRead(PartitionId partition) const {
+bool PinnedSnapshot::CanRead(PartitionId partition) const {
   const auto link = std::ranges::find(links_, FindLink(partition));
   return link != links_.end() && IsUsable(*link) && !(*link)->is_down_in_map &&
          (*link)->generation == generations_[link - links_.begin()];
 }
 
-Link* ClusterSnapshot::FindLink(PartitionId partition) const {
+Link* PinnedSnapshot::FindLink(PartitionId partition) const {
   const auto entry = links_by_partition_.find(partition);
   return entry == links_by_partition_.end() ? nullptr : entry->second;
 }

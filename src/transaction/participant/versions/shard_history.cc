@@ -1,0 +1,217 @@
+#include "transaction/participant/versions/shard_history.h"
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "transaction/participant/shard_state.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHistoryTickPeriod = 500ms;
+// Covers kSnapshotRegistrationAge, and a pause of the coordinator that does not fail its links.
+constexpr Duration kRetention = kSnapshotRegistrationAge + 2s;
+constexpr int kRetentionTickCount = kRetention / kHistoryTickPeriod;
+// After each snapshot of the row store, the first write to a cached page copies that page.
+constexpr Duration kMinSegmentInterval = 20ms;
+
+bool PinHistory(const PartitionHistory& history, const std::shared_ptr<Partition>& partition,
+                Timestamp timestamp, Snapshot& snapshot) {
+  std::optional<PastState> state = history.FindState(timestamp);
+  if (!state) return false;
+  snapshot.PinPastState(
+      partition, *std::move(state),
+      history.GetMinimumVersions(timestamp, partition->schema_versions().minimum_versions()));
+  return true;
+}
+
+}  // namespace
+
+void ShardHistory::StartRecording() {
+  unused_tick_count_ = 0;
+  if (std::exchange(is_recording_, true)) return;
+  AddSegmentToAllCopies();
+  tick_times_ = {last_segment_time_};
+  timer_.Start(kHistoryTickPeriod, [this] { Tick(); });
+}
+
+std::shared_ptr<const void> ShardHistory::RegisterTimestamp(Timestamp timestamp) {
+  if (!is_recording_) return nullptr;
+  Registration& registration = registrations_[timestamp];
+  std::shared_ptr<const void> owner = registration.owner.lock();
+  if (owner == nullptr) owner = std::make_shared<const bool>();
+  registration = {owner};
+  return owner;
+}
+
+bool ShardHistory::HasRegistration(Timestamp begin, Timestamp end) const {
+  const auto entry = registrations_.lower_bound(begin);
+  return entry != registrations_.end() && entry->first <= end;
+}
+
+void ShardHistory::HandleSchemaBarrierAppended(PartitionId id, Timestamp timestamp,
+                                               access::TableVersion minimum) {
+  const auto copy = copies_.find(id);
+  if (copy != copies_.end()) copy->second.AddSchemaBarrier(timestamp, minimum);
+}
+
+void ShardHistory::HandlePrimaryStarted(const Partition& partition) {
+  if (!is_recording_) return;
+  // A history starts at the ceiling, which a planned move lowers.
+  if (!IsUnchangedSince(partition.id(), partition.limits().inherited_ceiling())) {
+    AddCopy(partition.id(), shard_.store->CreateSnapshot());
+  }
+  HandleCommitDecided(copies_.at(partition.id()).max_timestamp());
+}
+
+// The target of the move may have got its copy after a snapshot began.
+void ShardHistory::HandlePrimaryStopping(const std::shared_ptr<Partition>& partition) {
+  const auto copy = copies_.find(partition->id());
+  if (copy == copies_.end() || partition->is_writable()) return;
+  moved_partitions_.push_back({partition, copy->second, shard_.clock.GetMonotonicTime()});
+}
+
+bool ShardHistory::IsUnchangedSince(PartitionId id, Timestamp timestamp) const {
+  const auto copy = copies_.find(id);
+  return copy != copies_.end() && copy->second.max_timestamp() <= timestamp;
+}
+
+bool ShardHistory::PinState(const std::shared_ptr<Partition>& partition, Timestamp timestamp,
+                            Snapshot& snapshot) const {
+  const auto copy = copies_.find(partition->id());
+  return copy != copies_.end() && PinHistory(copy->second, partition, timestamp, snapshot);
+}
+
+bool ShardHistory::PinMovedState(PartitionId id, Timestamp timestamp, Snapshot& snapshot) const {
+  return std::ranges::any_of(moved_partitions_, [&](const MovedPartition& moved) {
+    return moved.partition->id() == id &&
+           timestamp <= moved.partition->limits().committed_ceiling() &&
+           PinHistory(moved.history, moved.partition, timestamp, snapshot);
+  });
+}
+
+void ShardHistory::AddRecord(PartitionId id, Lsn lsn, std::string_view payload) {
+  const auto copy = copies_.find(id);
+  const StatusOr<Record> record = DecodeRecord(payload);
+  if (copy == copies_.end() || !record.ok() || record->type == RecordType::kUntyped) {
+    return AddCopy(id, shard_.store->CreateSnapshot());
+  }
+  PartitionHistory& history = copy->second;
+  switch (record->type) {
+    case RecordType::kCommit:
+    case RecordType::kCommitPrepared:
+    case RecordType::kDeleteRanges:
+    case RecordType::kIngest: {
+      std::shared_ptr<WriteSet> write_set = GetWriteSet(id, lsn, *record);
+      const bool needs_segment = write_set == nullptr;
+      history.AddChange(record->timestamp, std::move(write_set));
+      if (!needs_segment && !history.IsLastSegmentLong()) break;
+      const MonotonicTime now = shard_.clock.GetMonotonicTime();
+      if (!needs_segment && now - last_segment_time_ < kMinSegmentInterval) break;
+      last_segment_time_ = now;
+      const std::shared_ptr<storage::RowReader> rows = shard_.store->CreateSnapshot();
+      for (auto& [other_id, other] : copies_) {
+        if (other_id == id || other.IsLastSegmentLong()) other.AddSegment(rows, now);
+      }
+      break;
+    }
+    case RecordType::kStagedCommit:
+    case RecordType::kAppliedPart:
+      history.RaiseMaxTimestamp(record->timestamp);
+      break;
+    case RecordType::kSchemaBarrier:
+      for (const access::TableVersion minimum : record->tables) {
+        history.AddSchemaBarrier(record->timestamp, minimum);
+      }
+      break;
+    default:
+      return;
+  }
+  if (shard_.partitions.contains(id)) HandleCommitDecided(record->timestamp);
+}
+
+std::shared_ptr<WriteSet> ShardHistory::GetWriteSet(PartitionId id, Lsn lsn,
+                                                    const Record& record) const {
+  if (record.type == RecordType::kDeleteRanges || record.type == RecordType::kIngest)
+    return nullptr;
+  const bool is_large =
+      record.part_count != 0 || record.rows.size() > shard_.options.max_small_branch_size;
+  // A new segment then has exactly the state at the record's timestamp.
+  if (is_large && IsUnchangedSince(id, record.timestamp)) return nullptr;
+  if (const auto& partition = shard_.FindPartition(id)) {
+    if (auto write_set = partition->versions().FindPendingSet(lsn)) return write_set;
+  }
+  if (record.part_count != 0) return nullptr;
+  auto write_set = std::make_shared<WriteSet>(record.transaction, std::string(record.rows));
+  write_set->increments = record.increments;
+  write_set->field_codec = shard_.field_codec;
+  write_set->Initialize(WriteSet::State::kCommitted, record.timestamp);
+  return write_set;
+}
+
+void ShardHistory::AddCopy(PartitionId id, std::shared_ptr<storage::RowReader> rows) {
+  Timestamp max_timestamp =
+      FindMetadata<Timestamp>(shard_.store->GetMetadata(id), MetadataKey(MetadataKind::kCeiling))
+          .value_or(0);
+  if (const auto& partition = shard_.FindPartition(id)) {
+    // A barrier takes effect before its record, and so before its ceiling, is applied.
+    max_timestamp = partition->limits().max_change_timestamp();
+  }
+  PartitionHistory& history = copies_[id] = {};
+  history.RaiseMaxTimestamp(max_timestamp);
+  history.AddSegment(std::move(rows), shard_.clock.GetMonotonicTime());
+}
+
+void ShardHistory::AddSegmentToAllCopies() {
+  last_segment_time_ = shard_.clock.GetMonotonicTime();
+  const std::shared_ptr<storage::RowReader> rows = shard_.store->CreateSnapshot();
+  for (auto& [id, history] : copies_) history.AddSegment(rows, last_segment_time_);
+  for (const auto& [id, position] : shard_.store->GetAppliedPositions()) {
+    if (!copies_.contains(id)) AddCopy(id, rows);
+  }
+  // A partition is absent from the store until its first record.
+  for (const auto& [id, partition] : shard_.partitions) {
+    if (!copies_.contains(id)) AddCopy(id, rows);
+  }
+}
+
+void ShardHistory::Tick() {
+  std::vector<Timestamp> timestamps;
+  for (auto entry = registrations_.begin(); entry != registrations_.end();) {
+    Registration& registration = entry->second;
+    if (registration.owner.expired() && ++registration.orphaned_tick_count > kRetentionTickCount) {
+      entry = registrations_.erase(entry);
+    } else {
+      timestamps.push_back(entry++->first);
+    }
+  }
+  unused_tick_count_ = shard_.clock_generation != 0 ? 0 : unused_tick_count_ + 1;
+  if (unused_tick_count_ > kRetentionTickCount && timestamps.empty()) {
+    is_recording_ = false;
+    copies_.clear();
+    moved_partitions_.clear();
+    return memory_.ForceResize(0);
+  }
+  AddSegmentToAllCopies();
+  // Ticks measure the retention, so that registrations that waited during a pause arrive in time.
+  tick_times_.push_back(last_segment_time_);
+  if (tick_times_.size() > kRetentionTickCount + 1) tick_times_.pop_front();
+  const MonotonicTime min_time = tick_times_.front();
+  std::erase_if(moved_partitions_, [&](const MovedPartition& moved) {
+    return moved.stop_time < min_time &&
+           !HasRegistration(0, moved.partition->limits().committed_ceiling());
+  });
+  for (MovedPartition& moved : moved_partitions_) moved.history.DropSegments(min_time, timestamps);
+  size_t size = 0;
+  for (auto& [id, history] : copies_) {
+    history.DropSegments(min_time, timestamps);
+    size += history.size();
+  }
+  memory_.ForceResize(size);
+  timer_.Start(kHistoryTickPeriod, [this] { Tick(); });
+}
+
+}  // namespace twinleaf::transaction
