@@ -56,6 +56,8 @@ void AddOptions(CLI::App& command, Options& options) {
              {"hot-row", Mix::kHotRow},
              {"hot-item", Mix::kHotItem},
              {"sale", Mix::kSale}});
+  command.add_flag("--reads-in-transactions", options.reads_in_transactions,
+                   "Put each read between BEGIN and COMMIT, which are not counted");
   command.add_option("--dashboard-rate", options.dashboard_rate, "Dashboards per second")
       ->check(CLI::NonNegativeNumber);
   command.add_option("--zipf", options.zipf_exponent, "The skew of customers and viewed items")

@@ -38,6 +38,7 @@ struct Options {
 
   Protocol protocol = Protocol::kPrepared;
   Mix mix = Mix::kMarketplace;
+  bool reads_in_transactions = false;
   // Statements per second. Zero selects a closed loop.
   double rate = 0;
   double dashboard_rate = 1;

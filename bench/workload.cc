@@ -127,11 +127,21 @@ Workload::Operation Workload::DrawDashboard(MonotonicTime scheduled_time) {
 void Workload::Run(SqlConnection& connection, const Operation& operation) {
   for (uint32_t retry_index = 0; retry_index <= options_.retry_count; ++retry_index) {
     Attempt attempt{connection, operation.scheduled_time};
-    const Status status = RunAttempt(attempt, operation);
+    const Status status = options_.reads_in_transactions && operation.kind <= Kind::kOrderHistory
+                              ? RunAttemptInTransaction(attempt, operation)
+                              : RunAttempt(attempt, operation);
     if (status.ok()) return;
     RecordFailure(connection, status);
     if (!HasErrorCode(status, errors::kRetryable)) return;
   }
+}
+
+Status Workload::RunAttemptInTransaction(Attempt& attempt, const Operation& operation) {
+  SqlConnection& connection = attempt.connection;
+  TL_RETURN_IF_ERROR(connection.ExecuteText("BEGIN").status());
+  Status status = RunAttempt(attempt, operation);
+  if (connection.IsOpen()) status.Update(connection.ExecuteText("COMMIT").status());
+  return status;
 }
 
 Status Workload::RunAttempt(Attempt& attempt, const Operation& operation) {

@@ -98,6 +98,7 @@ class Workload {
     MonotonicTime start_time;
   };
 
+  Status RunAttemptInTransaction(Attempt& attempt, const Operation& operation);
   Status RunAttempt(Attempt& attempt, const Operation& operation);
   Status ReadCustomer(Attempt& attempt, const Operation& operation);
   Status ReadItem(Attempt& attempt, const Operation& operation);
