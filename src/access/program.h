@@ -153,6 +153,10 @@ class PartitionAccess {
   // change records. Only for kWrite programs.
   virtual uint64_t CreateMoveTimestamp() { return 0; }
 
+  // Returns a number of microseconds that exceeds every result that this partition has given to an
+  // open or committed transaction, also before a failover. Only for kWrite programs.
+  virtual uint64_t CreateTimestamp() { return 0; }
+
   // Returns whether TryIncrement() can succeed in this run.
   virtual bool AllowsIncrements() const { return false; }
 

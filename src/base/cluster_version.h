@@ -45,6 +45,7 @@ enum class StoredFormat : uint8_t {
   kMoveRecord,
   kBinaryLog,  // The index of its files, and the bytes that readers compute.
   kLogArchive,
+  kMaterializedView,
 };
 
 struct FormatChange {
@@ -75,6 +76,7 @@ inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kMoveRecord, 1, cluster_version::kBaseline},
     {StoredFormat::kBinaryLog, 1, cluster_version::kBaseline},
     {StoredFormat::kLogArchive, 1, cluster_version::kBaseline},
+    {StoredFormat::kMaterializedView, 1, cluster_version::kBaseline},
 };
 
 // Returns the version of `format` that a node writes while `active_version` is active.

@@ -24,6 +24,7 @@ Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source)
   std::set<uint32_t> listed;
   std::set<uint32_t> ignored;
   bool has_list = false;
+  source.has_index_hints = !hints.empty();
   for (const sql::IndexHint& hint : hints) {
     const bool is_ignore = hint.kind == sql::IndexHint::Kind::kIgnore;
     has_list |= !is_ignore;

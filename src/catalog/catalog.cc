@@ -53,6 +53,20 @@ StatusOr<View> DecodeView(std::string_view bytes) {
   return view;
 }
 
+View DescribeView(const MaterializedView& materialized, const Table& table) {
+  View view{.database = table.database,
+            .name = materialized.name,
+            .column_names = materialized.column_names,
+            .query = materialized.FormatQuery(table.name),
+            .default_database = table.database,
+            .creator_name = materialized.creator_name,
+            .creator_host = materialized.creator_host,
+            .collation = materialized.collation,
+            .materialized_table_id = table.id};
+  if (!view.creator_host.empty()) view.sources.emplace_back(table.database, table.name);
+  return view;
+}
+
 Status MakeMissingDatabaseError(std::string_view database, std::string_view name) {
   return MakeError(errors::kCorruption, "The catalog has '{}' but not its database '{}'", name,
                    database);
@@ -98,10 +112,20 @@ StatusOr<CatalogPointer> Catalog::Decode(const topology::CatalogState& state,
   return catalog;
 }
 
+Catalog Catalog::FromTable(const TablePointer& table) {
+  Catalog catalog;
+  catalog.databases_[table->database] = {.name = table->database, .tables = {{table->name, table}}};
+  catalog.tables_[table->id] = table;
+  return catalog;
+}
+
 Status Catalog::AddTable(TablePointer table) {
   const auto database = databases_.find(table->database);
   if (database == databases_.end()) return MakeMissingDatabaseError(table->database, table->name);
   database->second.tables[table->name] = table;
+  for (const MaterializedView& view : table->materialized_views) {
+    database->second.views[view.name] = DescribeView(view, *table);
+  }
   const TableId id = table->id;
   tables_[id] = std::move(table);
   return OkStatus();
@@ -160,6 +184,19 @@ std::span<const ForeignKeyReference> Catalog::GetReferencingKeys(const Table& pa
   return found->second;
 }
 
+StatusOr<std::vector<TablePointer>> DecodeTablesWithMaterializedViews(
+    const topology::CatalogState& state) {
+  std::vector<TablePointer> tables;
+  for (const auto& [key, bytes] : state.entries()) {
+    if (!key.starts_with(kTablePrefix)) continue;
+    TL_ASSIGN_OR_RETURN(const auto header, ParseEntry<stored::TableHeader>(bytes));
+    if (header.materialized_views().empty()) continue;
+    TL_ASSIGN_OR_RETURN(tables.emplace_back(), DecodeTable(bytes));
+  }
+  std::ranges::sort(tables, {}, &Table::id);
+  return tables;
+}
+
 void SkipIds(uint32_t count, topology::CatalogState& state) {
   std::string& entry = (*state.mutable_entries())[kNextIdKey];
   stored::IdAllocator allocator;
@@ -196,6 +233,7 @@ void CatalogEditor::PutTable(const Table& table) {
 void CatalogEditor::DeleteTable(TableId id) { DeleteEntry(MakeTableKey(id)); }
 
 void CatalogEditor::PutView(const View& view) {
+  if (view.materialized_table_id != 0) return;
   stored::View output;
   output.set_database(view.database);
   output.set_name(view.name);

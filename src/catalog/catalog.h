@@ -39,6 +39,8 @@ struct View {
   std::optional<Collation> collation;
   // Set in such a view until ddl/migrations/view_migration.h has rewritten `query`.
   bool has_unqualified_names = false;
+  // Nonzero if it stands for a materialized view of this table, and so has no entry of its own.
+  TableId materialized_table_id = 0;
 };
 
 // Names of databases, tables and views are case-sensitive.
@@ -64,6 +66,9 @@ class Catalog {
   // the unchanged queries of views.
   static StatusOr<std::shared_ptr<const Catalog>> Decode(const topology::CatalogState& state,
                                                          const Catalog* previous = nullptr);
+
+  // Returns a catalog with only `table`.
+  static Catalog FromTable(const TablePointer& table);
 
   uint64_t version() const { return version_; }
   const NameMap<Database>& databases() const { return databases_; }
@@ -104,6 +109,9 @@ class Catalog {
 
 using CatalogPointer = std::shared_ptr<const Catalog>;
 
+StatusOr<std::vector<TablePointer>> DecodeTablesWithMaterializedViews(
+    const topology::CatalogState& state);
+
 // Makes `state` never allocate its next `count` ids, which lost versions may have used.
 void SkipIds(uint32_t count, topology::CatalogState& state);
 
@@ -122,6 +130,7 @@ class CatalogEditor {
   // The caller increments `table.version` when it changes an existing table.
   void PutTable(const Table& table);
   void DeleteTable(TableId id);
+  // Ignores a materialized view, which PutTable() stores.
   void PutView(const View& view);
   void DeleteView(std::string_view database, std::string_view name);
 

@@ -162,6 +162,10 @@ bool HasValidPositions(const Table& table) {
     return key.columns.size() == key.parent_columns.size() &&
            std::ranges::all_of(key.columns, is_position);
   };
+  const auto is_column_id = [&](ColumnId id) { return table.FindColumnById(id).has_value(); };
+  for (const MaterializedView& view : table.materialized_views) {
+    if (!std::ranges::all_of(view.input_column_ids, is_column_id)) return false;
+  }
   return !table.indexes.empty() && std::ranges::all_of(table.columns, is_valid_column) &&
          std::ranges::all_of(table.shard_key, is_position) &&
          std::ranges::all_of(table.indexes, is_valid_index) &&
@@ -231,6 +235,7 @@ std::vector<StorageId> Table::GetStorageIds() const {
   for (const Column& column : columns) {
     if (column.sequence_id != 0) ids.push_back(column.sequence_id);
   }
+  for (const MaterializedView& view : materialized_views) ids.push_back(view.id);
   return ids;
 }
 
@@ -360,6 +365,9 @@ std::string EncodeTable(const Table& table) {
     stored_check.set_is_enforced(check.is_enforced);
     stored_check.set_state(static_cast<uint32_t>(check.state));
   }
+  for (const MaterializedView& view : table.materialized_views) {
+    EncodeMaterializedView(view, *output.add_materialized_views());
+  }
   output.set_auto_increment_start(table.auto_increment_start);
   output.set_collation(table.collation);
   output.set_comment(table.comment);
@@ -401,6 +409,9 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   for (const stored::CheckConstraint& check : input.checks()) {
     table->checks.push_back({check.name(), check.expression(), check.is_enforced(),
                              static_cast<SchemaState>(check.state())});
+  }
+  for (const stored::MaterializedView& view : input.materialized_views()) {
+    TL_ASSIGN_OR_RETURN(table->materialized_views.emplace_back(), DecodeMaterializedView(view));
   }
   table->auto_increment_start = input.auto_increment_start();
   table->collation = input.collation();

@@ -13,6 +13,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "catalog/materialized_view.h"
 #include "catalog/table_lock.h"
 #include "types/data_type.h"
 #include "types/time_zone.h"
@@ -221,7 +222,7 @@ struct Table {
   bool RequiresGlobalIndex(const Index& index) const {
     return index.is_unique && !ContainsShardKey(index);
   }
-  // Returns the ids of all indexes and sequences.
+  // Returns the ids of all indexes, sequences and materialized views.
   std::vector<StorageId> GetStorageIds() const;
 
   TableId id = 0;
@@ -241,6 +242,7 @@ struct Table {
   std::vector<Index> indexes;
   std::vector<ForeignKey> foreign_keys;
   std::vector<CheckConstraint> checks;
+  std::vector<MaterializedView> materialized_views;
   // The AUTO_INCREMENT table option: no lower value is generated.
   uint64_t auto_increment_start = 1;
   // The name of the default collation of new columns.

@@ -15,6 +15,8 @@ bool ScansShardedTable(const plan::NodePointer& node) {
           return !operation.table->is_reference;
         } else if constexpr (requires { operation.input; }) {
           return ScansShardedTable(operation.input);
+        } else if constexpr (requires { operation.fallback; }) {
+          return ScansShardedTable(operation.fallback);
         } else if constexpr (requires { operation.left; }) {
           return ScansShardedTable(operation.left) || ScansShardedTable(operation.right);
         } else if constexpr (requires { operation.anchor; }) {

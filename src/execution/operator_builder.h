@@ -76,6 +76,7 @@ class OperatorBuilder {
 // One for each kind of node. plan/node.h specifies what they do.
 OperatorPointer MakeOperator(const plan::Scan& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::VirtualScan& node, OperatorBuilder& builder);
+OperatorPointer MakeOperator(const plan::ViewScan& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Values& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Filter& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Project& node, OperatorBuilder& builder);

@@ -251,8 +251,9 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
 std::string FormatCreateView(const catalog::View& view) {
   const auto [user, host] = GetDefiner(view);
   return fmt::format(
-      "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY DEFINER VIEW {} {} AS {}",
-      QuoteIdentifier(user), QuoteIdentifier(host), QuoteIdentifier(view.name),
+      "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY DEFINER {}VIEW {} {} AS {}",
+      QuoteIdentifier(user), QuoteIdentifier(host),
+      view.materialized_table_id == 0 ? "" : "MATERIALIZED ", QuoteIdentifier(view.name),
       FormatNames(view.column_names, ","), view.query.text());
 }
 

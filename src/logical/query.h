@@ -61,6 +61,7 @@ struct Source {
   Expression last_key;
   std::vector<uint32_t> usable_indexes;
   bool has_forced_index = false;  // FORCE INDEX has chosen `usable_indexes`.
+  bool has_index_hints = false;
   LogicalQueryPointer query;
   JoinGroup group;
   std::vector<Branch> branches;

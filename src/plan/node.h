@@ -12,6 +12,7 @@
 #include "catalog/table.h"
 #include "expression/aggregates/aggregate.h"
 #include "expression/expression.h"
+#include "plan/view_definition.h"
 #include "types/data_type.h"
 
 // Physical plan nodes, shared by aggregators and leaves.
@@ -248,6 +249,39 @@ struct Aggregate {
   bool has_default_row = false;
 };
 
+// Reads the groups of a materialized view in the current partition, in place of its table's rows. A
+// group gives the columns of one of its rows, and the partial state of each aggregate, as
+// Aggregate::Phase::kBeforeJoin does.
+struct ViewScan {
+  struct Output {
+    enum class Source : uint8_t {
+      kRowCount,
+      kMeasure,
+      kSampleRow,  // The aggregate ignores duplicates, and its arguments depend only on the keys.
+    };
+
+    AggregateOutput aggregate;
+    Source source = Source::kRowCount;
+    uint32_t measure_index = 0;
+  };
+
+  struct Requirement {
+    Expression value;     // Such as a parameter where the view has a literal. It reads no slot.
+    Expression constant;  // The view applies only if `value` is identical with it.
+  };
+
+  ViewDefinition definition;
+  Slots input_slots;  // One for each value of the view's input row.
+  // Of ViewDefinition::MakeKeyTable(). Empty means all groups.
+  std::vector<IndexRange> key_ranges;
+  Expression filter;  // Optional. It has the same result for all rows of a group.
+  std::vector<Output> outputs;
+  std::vector<Requirement> requirements;
+  // Gives an equivalent result. It runs where the view is not built, or does not fit the
+  // parameters, the session's settings or the transaction's snapshot.
+  NodePointer fallback;
+};
+
 // NULL sorts first in ascending order.
 struct SortKey {
   bool operator==(const SortKey&) const = default;
@@ -424,7 +458,7 @@ struct PartitionLookup {
 
 struct Node {
   std::variant<Scan, VirtualScan, Values, Filter, Project, Join, Materialize, Aggregate, Sort,
-               Limit, Window, Append, Recursion, EachPartition, Remote, GroupingSets>
+               Limit, Window, Append, Recursion, EachPartition, Remote, GroupingSets, ViewScan>
       operation;
 };
 

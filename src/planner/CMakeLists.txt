@@ -1,1 +1,1 @@
-twinleaf_add_library(planner twinleaf_binder twinleaf_optimizer)
+twinleaf_add_library(planner twinleaf_binder twinleaf_optimizer PkgConfig::re2)

@@ -209,6 +209,18 @@ class Explainer {
     AddLine(text);
   }
 
+  void Describe(const plan::ViewScan& scan) {
+    const auto format_requirement = [](const plan::ViewScan::Requirement& required) {
+      return Format(required.value) + " = " + Format(required.constant);
+    };
+    AddLine("ViewScan " + scan.definition.view().name +
+                FormatProperty("requires", FormatList(scan.requirements, format_requirement)) +
+                FormatProperty("ranges",
+                               FormatRanges(scan.key_ranges, scan.definition.MakeKeyTable(), 0)) +
+                FormatCondition("filter", scan.filter) + " fallback:",
+            {scan.fallback});
+  }
+
   void Describe(const plan::VirtualScan& scan) {
     AddLine("VirtualScan " + scan.table->name + FormatCondition("filter", scan.filter));
   }

@@ -136,6 +136,14 @@ StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::VirtualScan& 
   return ResolveScan(scan.columns, required, read_slots);
 }
 
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::ViewScan& scan,
+                                                             const SlotSet& required) {
+  SlotSet read_slots;
+  TL_RETURN_IF_ERROR(ResolveExpression(scan.filter, &read_slots));
+  // The fallback has the same filter and aggregates.
+  return Resolve(scan.fallback, required);
+}
+
 StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Values& values, const SlotSet&) {
   Usage usage{.written = {values.slots.begin(), values.slots.end()}};
   for (ExpressionList& row : values.rows) {

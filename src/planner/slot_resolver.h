@@ -43,6 +43,7 @@ class SlotResolver {
 
   StatusOr<Usage> ResolveOperation(plan::Scan& scan, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::VirtualScan& scan, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::ViewScan& scan, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Values& values, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Filter& filter, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Project& project, const SlotSet& required);

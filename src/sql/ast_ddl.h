@@ -121,6 +121,7 @@ struct DropTables {
   std::vector<TableName> tables;
   bool if_exists = false;
   bool is_view = false;
+  bool is_materialized = false;
 };
 
 struct TruncateTable {
@@ -176,6 +177,8 @@ struct CreateView {
   TableName view;
   bool or_replace = false;
   bool must_exist = false;
+  bool is_materialized = false;
+  bool if_not_exists = false;
   std::vector<std::string> columns;
   QueryPointer query;
   std::string definer_name;  // Empty for the current user.

@@ -24,6 +24,11 @@ TABLES = (
     "entries (account INT, position INT, id CHAR(8), item INT NOT NULL, amount INT NOT NULL,"
     " payload TEXT, PRIMARY KEY (account, position, id), SHARD KEY (account))",
 )
+# The keys are expressions, so that the other statements keep reading the tables.
+VIEWS = (
+    "lowest_stock AS SELECT id + 0 item, MIN(quantity) quantity FROM {}.stock GROUP BY 1",
+    "entry_totals AS SELECT account + 0 owner, SUM(amount) total FROM {}.entries GROUP BY 1",
+)
 
 
 def format_entry(account: int, position: int, write_id: str, item: int, amount: int) -> str:
@@ -86,6 +91,15 @@ class LedgerClient(Client):
         """All entries of `item` must be in `account`."""
         with self._record(Kind.AUDIT, (item, account)) as operation:
             self._read_stock(operation, item, account)
+
+    def audit_views(self, item: int, account: int) -> None:
+        """Like audit(), through VIEWS."""
+        with self._record(Kind.AUDIT, (item, account)) as operation:
+            quantity, amount = self._execute(
+                f"SELECT quantity, (SELECT total FROM entry_totals WHERE owner = {account})"
+                f" FROM lowest_stock WHERE item = {item}"
+            ).fetchone()
+            operation.stock = (quantity, int(amount or 0))
 
     def post(self, accounts: Sequence[int], position: int, duplicate: str = "") -> None:
         """With `duplicate`, an entry that exists, the whole statement must fail."""

@@ -14,7 +14,14 @@ from tests.faults import ledger_checks
 from tests.faults.experiment import Experiment
 from tests.faults.history import Operation
 from tests.faults.injection import inject_random_faults, kill, repeat_steps
-from tests.faults.ledger_client import NO_ITEM, POSTING_SIZE, TABLES, LedgerClient, format_entry
+from tests.faults.ledger_client import (
+    NO_ITEM,
+    POSTING_SIZE,
+    TABLES,
+    VIEWS,
+    LedgerClient,
+    format_entry,
+)
 
 Step = Callable[[LedgerClient, random.Random], None]
 
@@ -114,6 +121,8 @@ def share_counters(run: Experiment, seconds: float, is_pair_lost: bool) -> None:
         items = list(accounts)
         rows = ",".join(f"({item}, 0)" for item in items)
         run.run_sql(f"INSERT INTO {run.database}.stock VALUES {rows}")
+        for view in VIEWS:
+            run.run_sql(f"CREATE MATERIALIZED VIEW {run.database}.{view.format(run.database)}")
         ledger.create_client().order(items[0], accounts[items[0]], -LARGE_STOCK)
         train_statements(ledger, items[0], accounts[items[0]])
 
@@ -128,7 +137,10 @@ def share_counters(run: Experiment, seconds: float, is_pair_lost: bool) -> None:
         def audit(client: LedgerClient, generator: random.Random) -> None:
             client.audit(*generator.choice(list(accounts.items())))
 
-        ledger.run_steps([order] * 18 + [audit] * 3, seconds, is_pair_lost)
+        def audit_views(client: LedgerClient, generator: random.Random) -> None:
+            client.audit_views(*generator.choice(list(accounts.items())))
+
+        ledger.run_steps([order] * 18 + [audit] * 3 + [audit_views] * 2, seconds, is_pair_lost)
     operations, applied_ids = ledger.check_entries()
     quantities = {row[0]: row[1] for row in run.run_sql(f"SELECT * FROM {run.database}.stock")}
     run.result.violations += ledger_checks.check_stock(operations, applied_ids, quantities)

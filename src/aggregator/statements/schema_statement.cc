@@ -63,6 +63,12 @@ class SchemaAuthorizer {
   }
   // The tables of the query are checked by SessionContext::check_select_privilege.
   Status operator()(const sql::CreateView& command) const {
+    // Like an index, a materialized view slows the writes of its table.
+    const auto* select = std::get_if<sql::Select>(&command.query->body);
+    if (command.is_materialized && select != nullptr && select->from != nullptr &&
+        select->from->kind == sql::TableReference::Kind::kTable) {
+      TL_RETURN_IF_ERROR(Check(privilege::kIndex, select->from->table));
+    }
     const bool replaces = command.or_replace || command.must_exist;
     return Check(privilege::kCreateView | (replaces ? privilege::kDrop : 0), command.view);
   }

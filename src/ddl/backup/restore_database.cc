@@ -114,6 +114,9 @@ class Restorer {
     Table table = source;
     table.id = builder.AllocateId();
     table.version = 1;
+    if (statement_.table) table.materialized_views.clear();
+    // The creator may not exist in this cluster.
+    for (auto& view : table.materialized_views) view.creator_name = view.creator_host = "";
     ReplaceStorage(table, builder);
     for (size_t i = 1; i < table.indexes.size(); ++i) {
       catalog::Index& index = table.indexes[i];

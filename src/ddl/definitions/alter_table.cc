@@ -9,6 +9,7 @@
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
 #include "ddl/definitions/lookup_indexes.h"
+#include "ddl/definitions/materialized_views.h"
 #include "ddl/definitions/publication.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
@@ -128,6 +129,7 @@ class Alteration {
     RequestLookupIndexes();
     if (drops_key_column_) {
       AddLookupIndexes(nullptr, table_, builder_);
+      TL_RETURN_IF_ERROR(ReplaceOutdatedViews(old_, table_, builder_));
       PlanReplacement(
           transition_,
           MakeUnsupportedError("dropping a primary key column of a table that has rows"), builder_);
@@ -140,6 +142,7 @@ class Alteration {
       }
     }
     AddLookupIndexes(&old_, table_, builder_);
+    TL_RETURN_IF_ERROR(ReplaceOutdatedViews(old_, table_, builder_));
     return PlanTransition(transition_, builder_);
   }
 
@@ -485,6 +488,10 @@ class Alteration {
 
   Status UpdateColumnNames() {
     TL_RETURN_IF_ERROR(UpdateChecks());
+    TL_RETURN_IF_ERROR(RenameViewInputs(table_, [this](const std::string& name) {
+      const std::optional<uint32_t> position = FindOldColumn(name);
+      return position ? std::optional(table_.columns[*position].name) : std::nullopt;
+    }));
     for (uint32_t position = 0; position < old_.columns.size(); ++position) {
       TL_RETURN_IF_ERROR(UpdateDefault(position));
     }

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/materialized_views.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/view_qualifier.h"
@@ -171,10 +172,14 @@ void RaiseViewBarrier(const sql::TableName& name, const ChangeBuilder& builder, 
 
 Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   TL_ASSIGN_OR_RETURN(const sql::TableName name, builder.Qualify(statement.view));
-  builder.DescribeJob("CREATE VIEW", name);
+  builder.DescribeJob(statement.is_materialized ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW", name);
+  if (statement.is_materialized) TL_RETURN_IF_ERROR(CheckMaterializedQuery(*statement.query));
   TL_RETURN_IF_ERROR(builder.GetDatabase(name.database).status());
   if (builder.IsNameTaken(name)) {
-    if (!statement.or_replace) return MakeTableExistsError(name);
+    if (!statement.or_replace) {
+      return builder.ReportProblem(MakeTableExistsError(name), statement.if_not_exists);
+    }
+    TL_RETURN_IF_ERROR(RefuseMaterializedView(name, "a replacement", builder));
     if (builder.catalog().FindView(name.database, name.name) == nullptr) {
       return MakeWrongKindError(name, "VIEW");
     }
@@ -220,6 +225,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
                      name.name);
   }
   TL_RETURN_IF_ERROR(NameViewColumns(plan, view));
+  if (statement.is_materialized) return PlanMaterializedView(view, builder);
   catalog::CatalogEditor entries(builder.catalog());
   entries.PutView(view);
   Step& step = *builder.job().add_steps();

@@ -329,6 +329,10 @@ void ReplaceStorage(Table& table, ChangeBuilder& builder) {
   for (Column& column : table.columns) {
     if (column.sequence_id != 0) column.sequence_id = builder.AllocateId();
   }
+  for (catalog::MaterializedView& view : table.materialized_views) {
+    view.id = builder.AllocateId();
+    view.is_readable = true;
+  }
 }
 
 void NormalizeIndexes(Table& table) {

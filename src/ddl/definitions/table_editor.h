@@ -45,7 +45,7 @@ void ChoosePrimaryIndex(catalog::Table& table, ChangeBuilder& builder);
 // The reverse: removes the hidden key and indexes, and leaves the order of the others arbitrary.
 void RemoveHiddenParts(catalog::Table& table);
 
-// Gives all indexes and sequences new ids, which name empty key ranges.
+// Gives all indexes, sequences and materialized views new ids, which name empty key ranges.
 void ReplaceStorage(catalog::Table& table, ChangeBuilder& builder);
 
 // Removes the prefix lengths that cover whole columns, and makes the unique indexes global that

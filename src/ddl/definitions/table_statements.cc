@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/lookup_indexes.h"
+#include "ddl/definitions/materialized_views.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 
@@ -73,6 +74,7 @@ StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableNam
   TL_ASSIGN_OR_RETURN(const TablePointer source, builder.LockExistingTable(source_name));
   Table table = *source;
   table.foreign_keys.clear();
+  table.materialized_views.clear();
   RemoveLookupIndexes(table);
   for (catalog::Index& index : table.indexes) index.lookup_part_count = 0;
   for (catalog::Column& column : table.columns) {
@@ -107,6 +109,8 @@ class Renamer {
       return MakeTableExistsError(to);
     }
     if (table != nullptr) return RenameTable(*table, to);
+    TL_RETURN_IF_ERROR(RefuseMaterializedView({view->second->database, view->second->name},
+                                              "RENAME TABLE", builder_));
     catalog::View renamed = *view->second;
     renamed.database = to.database;
     renamed.name = to.name;
@@ -132,6 +136,14 @@ class Renamer {
   }
 
   Status RenameTable(const Table& old_table, const sql::TableName& to) {
+    for (const catalog::MaterializedView& view : old_table.materialized_views) {
+      auto entry = views_.extract({old_table.database, view.name});
+      entry.key().first = to.database;
+      if (FindTable({to.database, view.name}) != nullptr || view.name == to.name ||
+          !views_.insert(std::move(entry)).inserted) {
+        return MakeTableExistsError({to.database, view.name});
+      }
+    }
     const auto references_old_table = [&](const catalog::ForeignKey& key) {
       return key.References(old_table);
     };
@@ -200,6 +212,7 @@ Status PlanChange(const sql::CreateTable& statement, ChangeBuilder& builder) {
 }
 
 Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
+  if (statement.is_materialized) return PlanMaterializedViewDrop(statement, builder);
   Step step;
   catalog::CatalogEditor entries(builder.catalog());
   std::vector<std::string> missing_names;
@@ -212,6 +225,7 @@ Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
       AddDrop(*table, step);
       builder.AddParentVersions(*table, step);
     } else if (statement.is_view && builder.IsNameTaken(name)) {
+      TL_RETURN_IF_ERROR(RefuseMaterializedView(name, "DROP VIEW", builder));
       entries.DeleteView(name.database, name.name);
       RaiseViewBarrier(name, builder, step);
     } else {

@@ -188,6 +188,7 @@ class TransitionPlanner {
     AddNumberingStartStep();
     TL_RETURN_IF_ERROR(AddPreparationStep());
     TL_RETURN_IF_ERROR(AddValidationStep());
+    TL_RETURN_IF_ERROR(AddViewRetirementStep());
     TL_RETURN_IF_ERROR(AddLockStep());
     AddRollbackSteps();
     AddPublicationSteps();
@@ -453,14 +454,32 @@ class TransitionPlanner {
                                          : catalog::PendingCutover::kNone;
   }
 
+  StatusOr<Table> CopyLastDefinition() const {
+    if (job_.steps().empty() || job_.steps().rbegin()->tables().empty()) return old_;
+    TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
+                        catalog::DecodeTable(job_.steps().rbegin()->tables(0).definition()));
+    return *table;
+  }
+
+  // Ends the reads of the materialized views that the new definition does not maintain.
+  Status AddViewRetirementStep() {
+    if (old_.materialized_views.empty()) return OkStatus();
+    TL_ASSIGN_OR_RETURN(Table table, CopyLastDefinition());
+    for (catalog::MaterializedView& view : table.materialized_views) {
+      view.is_readable =
+          std::ranges::count(new_.materialized_views, view.id, &catalog::MaterializedView::id) != 0;
+    }
+    if (std::ranges::all_of(table.materialized_views, &catalog::MaterializedView::is_readable))
+      return OkStatus();
+    Step& step = *job_.add_steps();
+    step.set_is_reversible(true);
+    AddDefinition(table, step);
+    return OkStatus();
+  }
+
   Status AddLockStep() {
     if (GetCutover() == catalog::PendingCutover::kNone) return OkStatus();
-    Table lockable = old_;
-    if (!job_.steps().empty() && !job_.steps().rbegin()->tables().empty()) {
-      TL_ASSIGN_OR_RETURN(const catalog::TablePointer validated,
-                          catalog::DecodeTable(job_.steps().rbegin()->tables(0).definition()));
-      lockable = *validated;
-    }
+    TL_ASSIGN_OR_RETURN(Table lockable, CopyLastDefinition());
     lockable.lock = {.table_id = old_.id, .storage_id = builder_.AllocateId()};
     Step& step = *job_.add_steps();
     step.set_is_reversible(true);

@@ -24,7 +24,8 @@ LeafWorker::LeafWorker(const io::Environment& environment, rpc::Transport* trans
     : sequences_(environment.clock),
       resources_{environment, data_client, control, &sequences_},
       catalog_timer_(environment.loop),
-      tasks_(environment, transport, control) {
+      tasks_(environment, transport, control),
+      view_maintainer_(resources_, transport->GetLocalEndpoint()) {
   tasks_.SetHandler<TaskSlice, Cursor>(
       jobs::TaskMessage::Start::ROW_PASS,
       [this](const TaskSlice& slice, const jobs::Attempt& attempt, Cursor& cursor) {

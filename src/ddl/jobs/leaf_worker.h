@@ -8,6 +8,7 @@
 #include "catalog/catalog.h"
 #include "ddl/context.h"
 #include "ddl/jobs/task_executor.h"
+#include "ddl/jobs/view_maintenance.h"
 #include "execution/sequences/sequence_cache.h"
 #include "jobs/task_service.h"
 
@@ -32,6 +33,7 @@ class LeafWorker {
   catalog::CatalogPointer catalog_;
   io::Timer catalog_timer_;
   jobs::TaskService tasks_;
+  ViewMaintainer view_maintainer_;
 };
 
 // Divides the partitions among about as many cursors as the cluster has leaf threads.

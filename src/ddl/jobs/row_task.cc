@@ -12,6 +12,7 @@
 #include "ddl/jobs/job.h"
 #include "ddl/jobs/row_expiration.h"
 #include "ddl/jobs/sorted_index_build.h"
+#include "ddl/jobs/view_maintenance.h"
 #include "ddl/load/bulk_load.h"
 #include "ddl/parallel.h"
 #include "execution/maintenance/schema_change.h"
@@ -101,6 +102,8 @@ class Batch {
         return execution::DeleteChangedEntries(*resources_.data_client, build, max_row_count_,
                                                position_);
       }
+      case RowTask::BUILD_VIEW:
+        return BuildView(*resources_.data_client, table_, task_.storage_id(), position_);
       case RowTask::EXPIRE_ROWS:
         return ExpireRows(resources_, catalog, table_, max_row_count_, position_);
       case RowTask::VALIDATE_FOREIGN_KEY:

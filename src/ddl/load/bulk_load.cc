@@ -27,6 +27,7 @@ Status RunInEachPartition(const Resources& resources, size_t fiber_count,
 std::string EncodeDefinition(catalog::Table table) {
   table.version = 0;
   table.lock.reset();
+  table.materialized_views.clear();
   return catalog::EncodeTable(table);
 }
 
@@ -42,6 +43,14 @@ access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_tabl
 
   catalog::Table lockable_table = table;
   lockable_table.lock = {.table_id = table.id, .storage_id = load_id, .is_load = true};
+  // A load that needs an empty table writes no log entries, so the views are built afterwards.
+  catalog::Table loaded_table = table;
+  const size_t replaced_view_count =
+      nonempty_table_error.ok() ? 0 : table.materialized_views.size();
+  for (size_t i = 0; i < replaced_view_count; ++i) {
+    lockable_table.materialized_views[i].is_readable = false;
+    loaded_table.materialized_views[i].id = builder.AllocateId();
+  }
   Step& publication = *job.add_steps();
   publication.set_is_reversible(true);
   AddDefinition(lockable_table, publication);
@@ -54,7 +63,10 @@ access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_tabl
 
   AddDefinition(lockable_table, *job.add_steps()).add_ingested_load_ids(load_id);
   for (Step* last_step : {job.add_steps(), job.add_rollback_steps()}) {
-    TableChange& change = AddDefinition(table, *last_step);
+    TableChange& change = AddDefinition(loaded_table, *last_step);
+    for (size_t i = 0; i < replaced_view_count; ++i) {
+      change.add_obsolete_storage_ids(table.materialized_views[i].id);
+    }
     change.add_obsolete_load_ids(load_id);
     change.add_obsolete_storage_ids(load_id);
   }
@@ -95,16 +107,18 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
   });
   status = row_count.status();
   if (status.ok()) {
+    const size_t view_count = current->materialized_views.size();
     status = BuildRuns(*current, load_id,
-                       *row_count * CountEntriesPerRow(job.resources(), *current), job);
+                       *row_count * CountEntriesPerRow(job.resources(), *current, view_count), job);
   }
   TL_RETURN_IF_ERROR(
       job.Finish(execution::ExplainDuplicateEntry(status, *current), row_count.value_or(0)));
   return true;
 }
 
-uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table) {
-  return std::ranges::count(table.indexes, false, &catalog::Index::has_duplicates) *
+uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table,
+                            size_t view_count) {
+  return (std::ranges::count(table.indexes, false, &catalog::Index::has_duplicates) + view_count) *
          (table.is_reference ? resources.data_client->GetPartitionCount() : 1);
 }
 

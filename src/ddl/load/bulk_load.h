@@ -33,7 +33,8 @@ using RunLoader = absl::FunctionRef<StatusOr<uint64_t>(
 StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job);
 
 // Returns how many entries one row of `table` has in all indexes and partitions.
-uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table);
+uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table,
+                            size_t view_count = 0);
 
 // Stores the runs of a finished `builder`. It outlasts a failover, but not the loss of a pair.
 Status StoreRuns(const Resources& resources, const catalog::Table& table,

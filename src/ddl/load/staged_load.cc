@@ -28,6 +28,7 @@ StagedLoad PlanStagedLoad(const catalog::Table& table, ChangeBuilder& builder) {
       steps->rbegin()->mutable_tables(0)->add_obsolete_storage_ids(index.id);
     }
   }
+  load.staged_table.materialized_views.clear();
   return load;
 }
 

@@ -11,6 +11,7 @@
 #include "execution/fragment/fragment_fields.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
+#include "execution/views/view_format.h"
 #include "execution/write/increment_update.h"
 #include "expression/encoding_dictionary.h"
 
@@ -68,6 +69,12 @@ class FragmentWriter {
     if (index < tables_.size()) return;
     tables_.push_back({table->id, table->version});
     writer_.WriteString(EncodeTable(*table));
+  }
+
+  void TransferViewDefinition(const plan::ViewDefinition& definition) {
+    TransferTable(definition.table);
+    writer_.WriteString(EncodeViewDefinition(definition));
+    scanned_indexes_.push_back({definition.table, definition.position, /*is_view=*/true});
   }
 
   void TransferNode(const plan::NodePointer& node) {
@@ -183,6 +190,12 @@ class FragmentReader {
       AcceptResult(catalog::DecodeTable(reader_.ReadString()), tables_.emplace_back());
     }
     table = tables_[index];
+  }
+
+  void TransferViewDefinition(plan::ViewDefinition& definition) {
+    catalog::TablePointer table;
+    TransferTable(table);
+    if (reader_.ok()) AcceptResult(DecodeViewDefinition(reader_.ReadString(), table), definition);
   }
 
   void TransferNode(plan::NodePointer& node) {

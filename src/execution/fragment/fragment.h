@@ -54,7 +54,8 @@ struct ScannedIndex {
   bool operator==(const ScannedIndex&) const = default;
 
   catalog::TablePointer table;
-  uint32_t position = 0;  // In the table's indexes.
+  uint32_t position = 0;  // In the table's indexes or materialized views.
+  bool is_view = false;
 };
 
 struct EncodedFragment {

@@ -198,6 +198,39 @@ void Transfer(Archive& archive, plan::Aggregate& aggregate) {
 }
 
 template <typename Archive>
+void Transfer(Archive& archive, plan::ViewScan::Output& output) {
+  Transfer(archive, output.aggregate);
+  archive.TransferEnum(output.source, plan::ViewScan::Output::Source::kSampleRow);
+  archive.TransferNumber(output.measure_index);
+}
+
+template <typename Archive>
+void Transfer(Archive& archive, plan::ViewScan::Requirement& required) {
+  Transfer(archive, required.value);
+  Transfer(archive, required.constant);
+}
+
+template <typename Archive>
+void Transfer(Archive& archive, plan::ViewScan& scan) {
+  archive.TransferViewDefinition(scan.definition);
+  if (!archive.Require(scan.definition.table != nullptr)) return;
+  TransferSlots(archive, scan.input_slots);
+  Transfer(archive, scan.key_ranges);
+  TransferOptional(archive, scan.filter);
+  Transfer(archive, scan.outputs);
+  Transfer(archive, scan.requirements);
+  Transfer(archive, scan.fallback);
+  archive.Require(scan.input_slots.size() == scan.definition.view().input_column_ids.size());
+  for (const plan::IndexRange& range : scan.key_ranges) {
+    archive.Require(range.prefix.size() <= scan.definition.keys.size());
+  }
+  for (const plan::ViewScan::Output& output : scan.outputs) {
+    archive.Require(output.source != plan::ViewScan::Output::Source::kMeasure ||
+                    output.measure_index < scan.definition.measures.size());
+  }
+}
+
+template <typename Archive>
 void Transfer(Archive& archive, plan::SortKey& key) {
   archive.TransferSlot(key.slot);
   archive.TransferBool(key.is_descending);

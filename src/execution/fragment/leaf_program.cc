@@ -49,7 +49,9 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
     case ProgramKind::kSchemaVersionCheck:
       return LoadSchemaVersionCheckProgram();
     case ProgramKind::kRepair:
-      return LoadRepairProgram();
+      return LoadRepairProgram(reader);
+    case ProgramKind::kViewMerge:
+      return LoadViewMergeProgram(reader);
     case ProgramKind::kKeyScan:
       return LoadKeyScanProgram(reader);
     case ProgramKind::kIndexRun:

@@ -28,6 +28,7 @@ enum class ProgramKind : uint8_t {
   kRepair,
   kKeyScan,
   kIndexRun,
+  kViewMerge,
   kSample,
 };
 
@@ -47,7 +48,8 @@ LoadedProgramPointer LoadBackupScanProgram();
 LoadedProgramPointer LoadKeyCheckProgram();
 LoadedProgramPointer LoadOwnWritesProgram();
 LoadedProgramPointer LoadRunCopyProgram();
-LoadedProgramPointer LoadRepairProgram();
+StatusOr<LoadedProgramPointer> LoadRepairProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadViewMergeProgram(ByteReader& reader);
 LoadedProgramPointer LoadSchemaVersionCheckProgram();
 StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);

@@ -148,6 +148,7 @@ RunBuilder::RunBuilder(const catalog::Table& table, uint32_t partition_count,
     : primary_codec_(table, table.GetPrimaryIndex()),
       writers_(table.is_reference ? 1 : partition_count),
       runs_(writers_.size()) {
+  if (is_included.empty()) view_logs_ = MakeViewLogEncoders(table);
   for (size_t i = 0; i < table.indexes.size(); ++i) {
     if (table.indexes[i].has_duplicates) continue;
     if (is_included.empty() || is_included[i]) codecs_.emplace_back(table, table.indexes[i]);
@@ -162,6 +163,14 @@ void RunBuilder::AddRow(RowView row) {
     codec.EncodeValue(row, &value_);
     writers_[codec.index().is_global ? codec.GetPartition(row, partition_count) : row_partition]
         .AddEntry(key_, value_);
+  }
+  if (view_logs_.empty()) return;
+  std::string row_key;
+  primary_codec_.EncodeKey(row, &row_key);
+  for (const ViewLogEncoder& log : view_logs_) {
+    log.EncodeLoadedKey(row_key, &key_);
+    log.EncodeChange(row_key, {}, row, &value_);
+    writers_[row_partition].AddEntry(key_, value_);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "access/sorted_run.h"
 #include "catalog/table.h"
 #include "execution/table_codec.h"
+#include "execution/views/view_log.h"
 
 // The data steps of a load through sorted runs (access/sorted_run.h). A function that takes a
 // DataClient is one short transaction, must be called on a fiber, and can be repeated.
@@ -32,7 +33,7 @@ class RunBuilder {
  public:
   // `table` must outlive the builder, and its indexes must be public or have duplicates. The latter
   // get no entries. If `is_included` is not empty, it has an element for each index, and selects
-  // the entries.
+  // the entries. Otherwise the runs also have the log entries of the materialized views.
   RunBuilder(const catalog::Table& table, uint32_t partition_count,
              const std::vector<bool>& is_included = {});
 
@@ -50,6 +51,7 @@ class RunBuilder {
  private:
   IndexCodec primary_codec_;
   std::vector<IndexCodec> codecs_;
+  std::vector<ViewLogEncoder> view_logs_;
   std::vector<access::RunWriter> writers_;  // Only one for a reference table.
   std::vector<std::string> runs_;
   std::string key_;

@@ -7,6 +7,8 @@
 #include "base/errors.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
+#include "execution/table_codec.h"
+#include "execution/views/view_log.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -32,6 +34,9 @@ void AppendOperation(Operation operation, std::string_view key, std::string_view
 // FindPartitionsWithEntries() passes shared arguments.
 class RepairProgram : public access::LoadedProgram {
  public:
+  // `table` is null unless it has materialized views.
+  explicit RepairProgram(catalog::TablePointer table) : table_(std::move(table)) {}
+
   Status Run(access::ProgramContext& context) const override {
     if (ByteReader range(context.GetSharedArguments()); !range.empty()) {
       return MeasureRange({std::string(range.ReadString()), std::string(range.remaining())},
@@ -44,7 +49,14 @@ class RepairProgram : public access::LoadedProgram {
   }
 
  private:
-  static Status RunOperation(ByteReader& arguments, access::ProgramContext& context) {
+  Status LogRowChange(access::PartitionAccess& partition, std::string_view key,
+                      std::optional<std::string_view> value) const {
+    const bool is_logged =
+        table_ != nullptr && key.starts_with(MakeKeyPrefix(table_->GetPrimaryIndex().id));
+    return is_logged ? LogStoredRowChange(partition, *table_, key, value) : OkStatus();
+  }
+
+  Status RunOperation(ByteReader& arguments, access::ProgramContext& context) const {
     access::PartitionAccess& partition = context.GetPartition(0);
     const auto operation = arguments.ReadFixed<Operation>();
     const std::string_view key = arguments.ReadString();
@@ -60,8 +72,10 @@ class RepairProgram : public access::LoadedProgram {
         return exists ? WriteEntry(key, value, context) : OkStatus();
       }
       case Operation::kPut:
+        TL_RETURN_IF_ERROR(LogRowChange(partition, key, operand));
         return partition.Put(key, operand);
       case Operation::kDelete:
+        TL_RETURN_IF_ERROR(LogRowChange(partition, key, std::nullopt));
         return partition.Delete(key);
     }
     return MakeMalformedError("repair request");
@@ -104,6 +118,8 @@ class RepairProgram : public access::LoadedProgram {
     writer.WriteString(value);
     return context.FlushOutputIfFull();
   }
+
+  const catalog::TablePointer table_;
 };
 
 StoredEntry ReadEntry(ByteReader& reader) {
@@ -113,10 +129,15 @@ StoredEntry ReadEntry(ByteReader& reader) {
 
 }  // namespace
 
-LoadedProgramPointer LoadRepairProgram() { return std::make_shared<RepairProgram>(); }
+StatusOr<LoadedProgramPointer> LoadRepairProgram(ByteReader& reader) {
+  if (reader.empty()) return std::make_shared<RepairProgram>(nullptr);
+  TL_ASSIGN_OR_RETURN(catalog::TablePointer table, catalog::DecodeTable(reader.remaining()));
+  return std::make_shared<RepairProgram>(std::move(table));
+}
 
 RepairTransaction::RepairTransaction(access::DataClient& client, const catalog::Table& table)
     : table_version_{table.id, table.version},
+      encoded_table_(table.materialized_views.empty() ? "" : catalog::EncodeTable(table)),
       session_(client.CreateSession()),
       channel_(session_.get(), client.GetPartitionCount(), kRepairOptions) {}
 
@@ -200,8 +221,8 @@ Status RepairTransaction::Finish(Status status) {
 }
 
 ProgramPointer RepairTransaction::MakeProgram(access::Program::Kind kind) const {
-  return std::make_shared<access::Program>(kind, std::vector{table_version_},
-                                           MakeProgramHeader(ProgramKind::kRepair));
+  return std::make_shared<access::Program>(
+      kind, std::vector{table_version_}, MakeProgramHeader(ProgramKind::kRepair) + encoded_table_);
 }
 
 }  // namespace twinleaf::execution

@@ -24,7 +24,7 @@ struct StoredEntry {
 };
 
 // One transaction on the stored entries of a table, also in partitions that are closed to clients.
-// It maintains no index and checks no constraint. Must be used on a fiber.
+// It maintains materialized views, but no index or constraint. Must be used on a fiber.
 class RepairTransaction {
  public:
   RepairTransaction(access::DataClient& client, const catalog::Table& table);
@@ -57,6 +57,7 @@ class RepairTransaction {
   ProgramPointer MakeProgram(access::Program::Kind kind) const;
 
   const access::TableVersion table_version_;
+  const std::string encoded_table_;  // Empty unless the table has materialized views.
   const std::unique_ptr<access::DataSession> session_;
   CallChannel channel_;
   PartitionArguments writes_;

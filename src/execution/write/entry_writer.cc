@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
+#include "execution/views/view_log.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -34,6 +35,10 @@ constexpr int kMaxRowSearchCount = 64;
 StatusOr<bool> ApplyMutation(access::PartitionAccess& partition, const Mutation& mutation,
                              std::string* stored_value) {
   const auto& [kind, key, value, retention] = mutation;
+  if (kind == Kind::kAppend) {
+    TL_RETURN_IF_ERROR(AppendLogEntry(partition, key, value));
+    return true;
+  }
   const bool omits_value = kind != Kind::kShareAndGet || retention == LockRetention::kIfPresent;
   if (kind >= Kind::kRequire && omits_value && partition.HasIncrements(key)) return true;
   if (kind >= Kind::kDeleteIfEqual) {

@@ -35,6 +35,7 @@ struct Mutation {
     // These take an exclusive lock on `key`.
     kPut,
     kDelete,
+    kAppend,         // Adds an entry to the log with the prefix `key`; see AppendLogEntry().
     kDeleteIfEqual,  // Deletes the entry only if it has `value`.
     kInsert,         // Rejected if the entry exists.
     kInsertOrMatch,  // Rejected if the entry exists with another value.

@@ -290,7 +290,7 @@ StatusOr<IncrementResult> IncrementUpdate::TryIncrement(Frame& frame) const {
   if (!changes_row && !frame.partition()->HasIncrements(intervals[0].range.begin)) {
     return IncrementResult::kNeedsLock;
   }
-  return frame.partition()->TryIncrement(
+  StatusOr<IncrementResult> result = frame.partition()->TryIncrement(
       intervals[0].range.begin, increments, [&](std::string_view row) {
         // Without its host, an evaluation does not suspend the fiber.
         const absl::Cleanup restore_host =
@@ -304,6 +304,20 @@ StatusOr<IncrementResult> IncrementUpdate::TryIncrement(Frame& frame) const {
                                    }) &&
                frame.evaluation().warnings.count() == 0;
       });
+  if (result.ok() && *result == IncrementResult::kApplied) {
+    TL_RETURN_IF_ERROR(LogIncrements(*frame.partition(), intervals[0].range.begin, increments));
+  }
+  return result;
+}
+
+Status IncrementUpdate::LogIncrements(access::PartitionAccess& partition, std::string_view key,
+                                      std::span<const access::Increment> increments) const {
+  std::string entry;
+  for (const ViewLogEncoder& log : view_logs_) {
+    if (!log.EncodeIncrements(key, increments, &entry)) continue;
+    TL_RETURN_IF_ERROR(AppendLogEntry(partition, log.key_prefix(), entry));
+  }
+  return OkStatus();
 }
 
 }  // namespace twinleaf::execution

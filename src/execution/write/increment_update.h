@@ -8,6 +8,7 @@
 #include "execution/fragment/fragment.h"
 #include "execution/frame.h"
 #include "execution/table_codec.h"
+#include "execution/views/view_log.h"
 
 namespace twinleaf::execution {
 
@@ -52,11 +53,14 @@ class IncrementUpdate {
   Counter* FindOrAddCounter(const expression::Expression& expression);
   std::optional<access::Increment> EvaluateIncrement(const Counter& counter, Frame& frame) const;
   StatusOr<access::IncrementResult> TryIncrement(Frame& frame) const;
+  Status LogIncrements(access::PartitionAccess& partition, std::string_view key,
+                       std::span<const access::Increment> increments) const;
 
   const plan::Scan* scan_;
   const plan::WriteTarget* target_;
   IndexCodec codec_;
   EntryDecoder decoder_;
+  std::vector<ViewLogEncoder> view_logs_ = MakeViewLogEncoders(codec_.table());
   std::vector<Counter> counters_;
   std::vector<plan::Expression> stable_conditions_;  // No increment can change their result.
 };

@@ -102,7 +102,7 @@ Status TableWriter::InsertRow(RowView row, bool has_generated_value, EntryWriter
   for (const IndexCodec& codec : codecs_) {
     TL_RETURN_IF_ERROR(InsertEntry(codec, row, has_generated_value, entries));
   }
-  return OkStatus();
+  return LogChange({}, row, entries);
 }
 
 Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& entries) const {
@@ -125,6 +125,8 @@ Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& ent
     TL_RETURN_IF_ERROR(DeleteEntry(codec, old_row, entries));
     TL_RETURN_IF_ERROR(InsertEntry(codec, new_row, /*has_generated_value=*/false, entries));
   }
+  if (is_relocated) TL_RETURN_IF_ERROR(LogChange(old_row, {}, entries));
+  TL_RETURN_IF_ERROR(LogChange(is_relocated ? RowView() : old_row, new_row, entries));
   return RecordMoves(std::move(moves), entries);
 }
 
@@ -140,6 +142,19 @@ bool TableWriter::IsRelocated(RowView old_row, RowView new_row) const {
 
 Status TableWriter::DeleteRow(RowView old_row, EntryWriter& entries) const {
   for (const IndexCodec& codec : codecs_) TL_RETURN_IF_ERROR(DeleteEntry(codec, old_row, entries));
+  return LogChange(old_row, {}, entries);
+}
+
+Status TableWriter::LogChange(RowView old_row, RowView new_row, EntryWriter& entries) const {
+  const RowView row = old_row.empty() ? new_row : old_row;
+  for (const ViewLogEncoder& log : view_logs_) {
+    if (!old_row.empty() && !new_row.empty() && !log.IsAffected(old_row, new_row)) continue;
+    codecs_.front().EncodeKey(row, &entries.key_buffer());
+    log.EncodeChange(entries.key_buffer(), old_row, new_row, &entries.value_buffer());
+    TL_RETURN_IF_ERROR(entries.Apply(entries.Locate(codecs_.front(), row),
+                                     {Kind::kAppend, log.key_prefix(), entries.value_buffer()},
+                                     {}));
+  }
   return OkStatus();
 }
 

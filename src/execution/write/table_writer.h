@@ -9,12 +9,13 @@
 #include "base/status.h"
 #include "catalog/table.h"
 #include "execution/table_codec.h"
+#include "execution/views/view_log.h"
 #include "execution/write/entry_writer.h"
 #include "types/value.h"
 
 namespace twinleaf::execution {
 
-// Keeps the rows and all indexes of one table consistent, and enforces its unique keys. Immutable.
+// Keeps the rows, indexes and views of a table consistent, and enforces its unique keys. Immutable.
 // Rows have the types of the columns. An `old_row` is current and locked exclusively.
 class TableWriter {
  public:
@@ -59,9 +60,12 @@ class TableWriter {
   Status InsertEntry(const IndexCodec& codec, RowView row, bool has_generated_value,
                      EntryWriter& entries) const;
   Status DeleteEntry(const IndexCodec& codec, RowView row, EntryWriter& entries) const;
+  // An absent row is empty. If both are present, they have the same key and partition.
+  Status LogChange(RowView old_row, RowView new_row, EntryWriter& entries) const;
 
   catalog::TablePointer table_;
   std::vector<IndexCodec> codecs_;
+  std::vector<ViewLogEncoder> view_logs_ = MakeViewLogEncoders(*table_);
   std::vector<size_t> unique_indexes_;  // In the order in which duplicates are looked for.
   std::optional<uint32_t> auto_increment_column_;
   std::optional<uint32_t> unnumbered_column_;

@@ -43,12 +43,52 @@ bool CanPushIntoQuery(const Expression& conjunct, const LogicalQuery& query) {
   });
 }
 
+// Returns `conjunct` in terms of the table of `query`, if it compares a computed group key and a
+// materialized view of that table may be ordered by the key. Otherwise returns null.
+Expression ExpandComputedKey(const Expression& conjunct, const LogicalQuery& query) {
+  const auto& sources = query.from.sources;
+  if (sources.size() != 1 || sources[0]->table == nullptr ||
+      sources[0]->table->materialized_views.empty() || query.limit || query.rollup ||
+      query.is_volatile || !query.windows.empty() ||
+      conjunct->HasAny(kUsesSubqueries | kVolatile) ||
+      !(conjunct->IsCall(expression::kRelations) ||
+        conjunct->IsCall({FunctionId::kIn, FunctionId::kBetween}))) {
+    return nullptr;
+  }
+  const ExpressionList& operands = conjunct->arguments();
+  const Expression& column = operands[0];
+  const auto output = std::ranges::find(query.outputs, column->index(), &Output::slot);
+  if (!IsColumn(column) || output == query.outputs.end()) return nullptr;
+  const Expression& key = output->value;
+  const auto is_key = [&](const Expression& value) { return IsSameValue(value, key); };
+  const auto is_bound = [&](const Expression& value) {
+    return !value->HasAny(expression::kUsesColumns) &&
+           CanCompareByKey(column, value, /*is_range=*/true);
+  };
+  // Other expressions can compare differently from their stored results.
+  const bool is_exact =
+      key->type().IsInteger() || key->type().HasDate() || key->IsCall(FunctionId::kDateFormat);
+  if (!is_exact || key->HasAny(kUsesSubqueries) || std::ranges::none_of(query.group_keys, is_key) ||
+      !std::all_of(operands.begin() + 1, operands.end(), is_bound)) {
+    return nullptr;
+  }
+  const auto expand = [&](const Expression& node) { return IsColumn(node) ? key : nullptr; };
+  return expression::Rewrite(conjunct, expand).value_or(nullptr);
+}
+
 }  // namespace
 
 ConjunctSplit PushIntoQuery(const ExpressionList& conjuncts, const LogicalQuery& query) {
   ConjunctSplit split;
-  for (const Expression& conjunct : conjuncts)
-    (CanPushIntoQuery(conjunct, query) ? split.pushed : split.remaining).push_back(conjunct);
+  for (const Expression& conjunct : conjuncts) {
+    if (CanPushIntoQuery(conjunct, query)) {
+      split.pushed.push_back(conjunct);
+      continue;
+    }
+    split.remaining.push_back(conjunct);
+    if (const Expression expanded = ExpandComputedKey(conjunct, query))
+      split.pushed.push_back(expanded);
+  }
   return split;
 }
 

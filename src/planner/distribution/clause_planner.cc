@@ -171,19 +171,24 @@ Status ClausePlanner::ApplyAggregate(plan::Aggregate aggregate) {
     TL_ASSIGN_OR_RETURN(aggregate.aggregates[i].function,
                         expression::MakeAggregate(std::move(calls[i])));
   }
+  const bool has_partial_states = std::exchange(stream_.has_partial_states, false);
   if (aggregate.has_default_row ? stream_.IsSplit() : !stream_.IsPartitionedBy(aggregate.keys)) {
     plan::Aggregate partial = aggregate;
     partial.phase = plan::Aggregate::Phase::kPartial;
     partial.has_default_row = false;
-    if (plan::NodePointer input = statement_.volatile_call_count == 0
-                                      ? AggregateBeforeJoins(stream_.node, aggregate)
-                                      : nullptr) {
+    if (has_partial_states) {
+      partial.phase = plan::Aggregate::Phase::kAfterJoin;
+    } else if (plan::NodePointer input = statement_.volatile_call_count == 0
+                                             ? AggregateBeforeJoins(stream_.node, aggregate)
+                                             : nullptr) {
       stream_.node = std::move(input);
       partial.phase = plan::Aggregate::Phase::kAfterJoin;
     }
     stream_.EndPartition();
     stream_.Push(std::move(partial));
     stream_.Gather();
+    aggregate.phase = plan::Aggregate::Phase::kFinal;
+  } else if (has_partial_states) {
     aggregate.phase = plan::Aggregate::Phase::kFinal;
   } else if (!stream_.is_open && statement_.volatile_call_count == 0) {
     if (plan::NodePointer input = AggregateBeforeJoins(stream_.node, aggregate)) {

@@ -54,6 +54,13 @@ StatusOr<Stream> QueryPlanner::PlanOrderedAssignments(
 StatusOr<Stream> QueryPlanner::PlanInput(const LogicalQuery& query, const QueryRequest& request) {
   JoinGroup group = query.from;
   group.Append({.conditions = request.conjuncts});
+  if (query.is_grouped && !request.run_count) {
+    TL_ASSIGN_OR_RETURN(std::optional<Stream> groups, views_.TryPlanInput(query, group));
+    if (groups) {
+      TL_RETURN_IF_ERROR(expressions_.ApplyResidual(*groups));
+      return *std::move(groups);
+    }
+  }
   const optimizer::OrderRequest order = optimizer::GetOrderRequest(query);
   if (!request.run_count) subquery_rewriter_.RewriteConditions(group, order.has_limit);
 

@@ -6,6 +6,7 @@
 #include "optimizer/rewrite/subquery_rewriter.h"
 #include "planner/distribution/query_request.h"
 #include "planner/distribution/stream.h"
+#include "planner/views/view_planner.h"
 
 namespace twinleaf::planner {
 
@@ -41,6 +42,7 @@ class QueryPlanner {
   LockPlanner& locks_;
   ExpressionPlanner& expressions_;
   optimizer::SubqueryRewriter subquery_rewriter_{statement_};
+  ViewPlanner views_{statement_, &joins_};
 };
 
 }  // namespace twinleaf::planner

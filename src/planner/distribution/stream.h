@@ -65,6 +65,8 @@ struct Stream {
   bool is_ordered = false;  // As requested, within each run.
   // Set if the scan of the first table has the requested order, even if the stream has lost it.
   std::optional<ScanDirection> ordered_direction;
+  // The slots of the next aggregates hold partial states; see plan::ViewScan.
+  bool has_partial_states = false;
   double row_count = 1;
   double cost = 0;
 };

@@ -336,7 +336,11 @@ CreateView ReadView(TokenStream& tokens, CreateView create) {
   tokens.RefuseAny({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "ROLE", "TABLESPACE", "SERVER",
                     "TEMPORARY TABLE", "RESOURCE GROUP", "INSTANCE"},
                    create.must_exist ? "ALTER " : "CREATE ");
+  create.is_materialized = tokens.Accept("MATERIALIZED");
+  if (create.is_materialized && create.or_replace)
+    tokens.FailUnsupported("replacing a materialized view");
   tokens.Expect("VIEW");
+  create.if_not_exists = create.is_materialized && tokens.Accept("IF NOT EXISTS");
   create.view = ReadTableName(tokens);
   if (tokens.Is("(")) create.columns = ReadParenthesizedList(tokens, ReadIdentifier);
   tokens.Expect("AS");
@@ -484,7 +488,8 @@ DdlStatement ReadDrop(TokenStream& tokens) {
   tokens.RefuseAny({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "ROLE", "TABLESPACE", "SERVER",
                     "TEMPORARY TABLE"},
                    "DROP ");
-  DropTables drop{.is_view = tokens.Accept("VIEW")};
+  DropTables drop{.is_materialized = tokens.Accept("MATERIALIZED VIEW")};
+  drop.is_view = drop.is_materialized || tokens.Accept("VIEW");
   if (!drop.is_view && !tokens.Accept("TABLES")) tokens.Expect("TABLE");
   drop.if_exists = tokens.Accept("IF EXISTS");
   drop.tables = ReadList(tokens, ReadTableName);

@@ -70,6 +70,7 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
   uint64_t CreateMoveTimestamp() override;
+  uint64_t CreateTimestamp() override { return shard_.clock.CreateTimestamp(); }
   bool AllowsIncrements() const override {
     return call_.row_sharing == RowSharing::kIncrements && branch_->spilled_runs == nullptr;
   }

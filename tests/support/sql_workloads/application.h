@@ -66,6 +66,7 @@ std::unique_ptr<Application> CreateRegisterApplication(simulated_io::Scheduler* 
 std::unique_ptr<Application> CreateLockingApplication(simulated_io::Scheduler* scheduler);
 std::unique_ptr<Application> CreateCounterApplication(simulated_io::Scheduler* scheduler);
 std::unique_ptr<Application> CreateBulkApplication(simulated_io::Scheduler* scheduler);
+std::unique_ptr<Application> CreateViewApplication(simulated_io::Scheduler* scheduler);
 std::unique_ptr<Application> CreateLoadApplication(simulated_io::Scheduler* scheduler);
 
 }  // namespace twinleaf::sql_workloads

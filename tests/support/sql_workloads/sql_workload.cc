@@ -38,7 +38,8 @@ const auto& GetFactories() {
       {"bank", CreateBankApplication},        {"bulk", CreateBulkApplication},
       {"counters", CreateCounterApplication}, {"foreign-keys", CreateForeignKeyApplication},
       {"indexes", CreateIndexApplication},    {"loads", CreateLoadApplication},
-      {"locking", CreateLockingApplication},  {"registers", CreateRegisterApplication}};
+      {"locking", CreateLockingApplication},  {"registers", CreateRegisterApplication},
+      {"views", CreateViewApplication}};
   return factories;
 }
 
@@ -234,6 +235,8 @@ class SqlWorkload final : public simulation::Workload {
     if (!cluster_.WaitUntil([this] { return clients_.size() == 0; })) {
       return MakeError(kViolation, "a schema job has not finished on the healthy cluster");
     }
+    // The leaves merge the last writes into materialized views within four seconds.
+    if (options_.application_name == "views") cluster_.RunFor(6s);
     const size_t shard_count = cluster_.leaves().size() * cluster_.options().shard_count;
     if (!cluster_.WaitUntil(
             [&] { return GetReservedMemory() <= shard_count * kMaxIdleShardMemory; })) {

@@ -1,0 +1,121 @@
+#include "execution/views/view_log_reader.h"
+
+#include <algorithm>
+
+#include "execution/malformed_error.h"
+#include "execution/views/view_log.h"
+#include "types/row_encoding.h"
+
+namespace twinleaf::execution {
+namespace {
+
+constexpr size_t kIncrementOverhead = 144;
+
+Status MakeMalformedEntryError() { return MakeMalformedError("log entry of a materialized view"); }
+
+void SubtractAmount(Int128 amount, Value& counter) {
+  if (counter.kind() == ValueKind::kDecimal) {
+    const Decimal number = counter.GetDecimal();
+    counter.SetDecimal(number - Decimal(amount, number.scale()));
+  } else if (counter.kind() == ValueKind::kInt || counter.kind() == ValueKind::kUint) {
+    counter.SetScalar(counter.kind(), counter.GetUint() - static_cast<uint64_t>(amount));
+  }
+}
+
+}  // namespace
+
+ViewLogReader::ViewLogReader(const ViewHeader& header, ViewDelta& delta)
+    : header_(header), delta_(delta), row_(delta.definition().view().input_column_ids.size()) {}
+
+StatusOr<bool> ViewLogReader::ReadEntries(absl::FunctionRef<bool(std::string_view)> should_read) {
+  // Loaded rows come first, so that no row is removed from a group before it has been added.
+  for (const ViewSection section : {ViewSection::kLoadedRows, ViewSection::kChanges}) {
+    KeyRange range = MakePrefixRange(MakeViewPrefix(delta_.definition().view(), section));
+    range.begin =
+        std::max(range.begin, section == ViewSection::kChanges ? header_.first_change_key
+                                                               : header_.first_loaded_key);
+    cursor_ = delta_.partition().Scan(range, ScanDirection::kForward);
+    while (cursor_->Next()) {
+      if (!should_read(cursor_->key())) return false;
+      TL_RETURN_IF_ERROR(VisitEntry(cursor_->value(), /*is_read=*/true));
+    }
+    TL_RETURN_IF_ERROR(cursor_->status());
+  }
+  cursor_ = nullptr;
+  return true;
+}
+
+Status ViewLogReader::ResolveIncrements() {
+  if (cursor_ != nullptr) {
+    for (bool has_entry = true; has_entry && !increments_.empty(); has_entry = cursor_->Next()) {
+      TL_RETURN_IF_ERROR(VisitEntry(cursor_->value(), /*is_read=*/false));
+    }
+    TL_RETURN_IF_ERROR(cursor_->status());
+  }
+  if (increments_.empty()) return OkStatus();
+  const plan::ViewDefinition& definition = delta_.definition();
+  const EntryDecoder decoder = MakeInputDecoder(*definition.table, definition.view());
+  std::string value;
+  for (const auto& [row_key, increments] : increments_) {
+    TL_ASSIGN_OR_RETURN(const bool exists, delta_.partition().Get(row_key, &value));
+    if (!exists) return MakeMalformedEntryError();
+    TL_RETURN_IF_ERROR(decoder.Decode(value, row_));
+    TL_RETURN_IF_ERROR(ApplyIncrements(increments, row_));
+  }
+  return OkStatus();
+}
+
+Status ViewLogReader::VisitEntry(std::string_view entry, bool is_read) {
+  ByteReader reader(entry);
+  const auto flags = reader.ReadFixed<uint8_t>();
+  const std::string_view row_key = reader.ReadString();
+  if (!header_.CoversRow(row_key)) return OkStatus();
+  auto increments = increments_.find(row_key);
+  if (!is_read && increments == increments_.end()) return OkStatus();
+  if (flags == 0) {
+    if (increments == increments_.end()) {
+      increments = increments_.try_emplace(std::string(row_key)).first;
+      increment_memory_size_ += kIncrementOverhead + row_key.size();
+    }
+    return AddAmounts(reader, is_read, increments->second);
+  }
+  for (const uint8_t flag : {kHasOldRow, kHasNewRow}) {
+    if ((flags & flag) == 0) continue;
+    ReadValues(reader, row_);
+    if (!reader.ok()) return MakeMalformedEntryError();
+    if (flag == kHasOldRow && increments != increments_.end()) {
+      TL_RETURN_IF_ERROR(ApplyIncrements(increments->second, row_));
+      increment_memory_size_ -= kIncrementOverhead + row_key.size();
+      increments_.erase(increments);
+    }
+    if (is_read) TL_RETURN_IF_ERROR(delta_.AddRow(row_, flag == kHasOldRow ? -1 : 1));
+  }
+  return OkStatus();
+}
+
+Status ViewLogReader::AddAmounts(ByteReader& reader, bool is_read,
+                                 RowIncrements& increments) const {
+  for (Value amount; !reader.empty();) {
+    const size_t index = reader.ReadVarint();
+    ReadValue(reader, &amount);
+    if (index >= row_.size() || amount.kind() != ValueKind::kInt) return MakeMalformedEntryError();
+    auto* amounts = std::ranges::find(increments, index, &Amounts::column_index);
+    if (amounts == increments.end()) amounts = &increments.emplace_back(Amounts{index});
+    (is_read ? amounts->read_amount : amounts->unread_amount) += amount.GetInt();
+  }
+  return reader.ok() ? OkStatus() : MakeMalformedEntryError();
+}
+
+Status ViewLogReader::ApplyIncrements(const RowIncrements& increments, RowView last_row) {
+  earlier_row_.assign(last_row.begin(), last_row.end());
+  for (const Amounts& amounts : increments) {
+    SubtractAmount(amounts.unread_amount, earlier_row_[amounts.column_index]);
+  }
+  TL_RETURN_IF_ERROR(delta_.AddRow(earlier_row_, 1));
+  for (const Amounts& amounts : increments) {
+    SubtractAmount(amounts.read_amount, earlier_row_[amounts.column_index]);
+  }
+  return delta_.AddRow(earlier_row_, -1);
+}
+
+}  // namespace twinleaf::execution

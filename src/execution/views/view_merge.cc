@@ -1,0 +1,218 @@
+#include "execution/views/view_merge.h"
+
+#include <algorithm>
+#include <memory>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "execution/fragment/program_kinds.h"
+#include "execution/maintenance/key_scan.h"
+#include "execution/malformed_error.h"
+#include "execution/views/view_log.h"
+#include "execution/views/view_log_reader.h"
+
+// A batch is the output of the read program and the argument of the write program: the members of
+// Progress, then, unless there is nothing to write, the new header, the keys of the merged changes
+// and pairs of a key and a value. An empty value stands for a deletion.
+
+namespace twinleaf::execution {
+namespace {
+
+constexpr uint64_t kMaxBatchEntryCount = 4096;
+constexpr uint64_t kMaxBatchRowCount = 32 << 10;
+constexpr size_t kMaxBatchMemorySize = size_t{1} << 20;
+
+// The argument is `can_build`.
+class MergeReadProgram final : public access::LoadedProgram {
+ public:
+  explicit MergeReadProgram(plan::ViewDefinition definition) : definition_(std::move(definition)) {}
+
+  Status Run(access::ProgramContext& context) const override {
+    access::PartitionAccess& partition = context.GetPartition(0);
+    TL_ASSIGN_OR_RETURN(const ViewHeader old_header,
+                        ViewHeader::Read(partition, definition_.view()));
+    ViewHeader header = old_header;
+    ViewDelta delta(definition_, partition);
+    ViewLogReader log(old_header, delta);
+    ViewMerger::Progress progress;
+    const std::string change_prefix = MakeViewPrefix(definition_.view(), ViewSection::kChanges);
+    std::string change_keys;
+    std::string loaded_deletions;
+    bool waits_for_load = false;
+    const auto should_read = [&](std::string_view key) {
+      if (progress.entry_count == kMaxBatchEntryCount ||
+          log.GetMemorySize() > kMaxBatchMemorySize) {
+        return false;
+      }
+      const bool is_change = key.starts_with(change_prefix);
+      // Until the load's lock is removed, a replica may not have ingested the entry yet.
+      waits_for_load = !is_change && definition_.table->lock.has_value();
+      if (waits_for_load) return false;
+      ++progress.entry_count;
+      if (is_change) {
+        ByteWriter(&change_keys).WriteString(key);
+      } else {
+        AppendWrite(key, "", &loaded_deletions);
+        header.first_loaded_key.assign(key).push_back('\0');
+      }
+      return true;
+    };
+    TL_ASSIGN_OR_RETURN(const bool has_all_entries, log.ReadEntries(should_read));
+    TL_RETURN_IF_ERROR(log.ResolveIncrements());
+    // The rows have the changes of all visible entries, so none of those may remain.
+    const bool builds = !header.is_complete && has_all_entries &&
+                        ByteReader(context.GetSharedArguments()).ReadBool();
+    if (builds) {
+      TL_ASSIGN_OR_RETURN(progress.row_count, AddNextRows(header, delta));
+    }
+
+    ByteWriter output(&context.GetOutput());
+    output.WriteVarint(progress.entry_count);
+    output.WriteVarint(progress.row_count);
+    output.WriteBool((!has_all_entries && !waits_for_load) || (builds && !header.is_complete));
+    if (progress.entry_count == 0 && !builds) return OkStatus();
+    ++header.merge_count;
+    output.WriteString(header.Encode());
+    output.WriteString(change_keys);
+    output.WriteRaw(loaded_deletions);
+    return delta.VisitWrites([&](std::string_view key, std::string_view value) {
+      AppendWrite(key, value, &context.GetOutput());
+      return context.FlushOutputIfFull();
+    });
+  }
+
+ private:
+  static void AppendWrite(std::string_view key, std::string_view value, std::string* writes) {
+    ByteWriter writer(writes);
+    writer.WriteString(key);
+    writer.WriteString(value);
+  }
+
+  // Advances the build in `header`. Returns the number of rows.
+  StatusOr<uint64_t> AddNextRows(ViewHeader& header, ViewDelta& delta) const {
+    const catalog::Table& table = *definition_.table;
+    const EntryDecoder decoder = MakeInputDecoder(table, definition_.view());
+    KeyRange range = MakePrefixRange(MakeKeyPrefix(table.GetPrimaryIndex().id));
+    range.begin = std::max(range.begin, header.next_row_key);
+    const std::unique_ptr<Cursor> cursor = delta.partition().Scan(range, ScanDirection::kForward);
+    Row row(definition_.view().input_column_ids.size());
+    const size_t max_memory_size = delta.memory_size() + kMaxBatchMemorySize;
+    uint64_t row_count = 0;
+    for (; cursor->Next(); ++row_count) {
+      if (row_count == kMaxBatchRowCount || delta.memory_size() > max_memory_size) {
+        header.next_row_key = cursor->key();
+        return row_count;
+      }
+      TL_RETURN_IF_ERROR(decoder.Decode(cursor->value(), row));
+      TL_RETURN_IF_ERROR(delta.AddRow(row, 1));
+    }
+    TL_RETURN_IF_ERROR(cursor->status());
+    header.next_row_key.clear();
+    header.is_complete = true;
+    return row_count;
+  }
+
+  const plan::ViewDefinition definition_;
+};
+
+// Outputs a byte if it has applied the batch, and nothing if another batch has overtaken that.
+class MergeWriteProgram final : public access::LoadedProgram {
+ public:
+  explicit MergeWriteProgram(catalog::MaterializedView view) : view_(std::move(view)) {}
+
+  Status Run(access::ProgramContext& context) const override {
+    access::PartitionAccess& partition = context.GetPartition(0);
+    ByteReader batch(context.GetSharedArguments());
+    TL_ASSIGN_OR_RETURN(ViewHeader header, ViewHeader::Decode(batch.ReadString()));
+    const std::string header_key = MakeViewPrefix(view_, ViewSection::kHeader);
+    TL_RETURN_IF_ERROR(
+        partition.Lock(header_key, access::LockMode::kExclusive, access::LockWait::kWait));
+    TL_ASSIGN_OR_RETURN(const ViewHeader stored_header, ViewHeader::Read(partition, view_));
+    if (stored_header.merge_count + 1 != header.merge_count) return OkStatus();
+
+    std::vector<std::string_view> merged_keys;
+    for (ByteReader keys(batch.ReadString()); !keys.empty();) {
+      TL_RETURN_IF_ERROR(partition.Delete(merged_keys.emplace_back(keys.ReadString())));
+    }
+    if (!merged_keys.empty()) TL_RETURN_IF_ERROR(AdvanceLogStart(partition, merged_keys, header));
+    while (!batch.empty()) {
+      const std::string_view key = batch.ReadString();
+      const std::string_view value = batch.ReadString();
+      TL_RETURN_IF_ERROR(value.empty() ? partition.Delete(key) : partition.Put(key, value));
+    }
+    if (!batch.ok()) return MakeMalformedError("merge of a materialized view");
+    context.GetOutput().push_back(1);
+    return partition.Put(header_key, header.Encode());
+  }
+
+ private:
+  // Moves the start of the log over the deleted entries `merged_keys`, but not beyond an entry that
+  // stays or that an open transaction has locked.
+  Status AdvanceLogStart(access::PartitionAccess& partition,
+                         std::span<const std::string_view> merged_keys, ViewHeader& header) const {
+    const std::string prefix = MakeViewPrefix(view_, ViewSection::kChanges);
+    const uint64_t now = partition.CreateTimestamp();
+    const std::string limit = MakeLogKey(prefix, now - std::min(now, kMaxLogLockDelay));
+    const access::RangeLock lock{access::LockMode::kShared, access::LockWait::kNoWait};
+    for (const size_t index : {merged_keys.size() - 1, merged_keys.size() / 2, size_t{0}}) {
+      const KeyRange range{std::max(prefix, header.first_change_key),
+                           std::min(limit, std::string(merged_keys[index]))};
+      if (range.begin >= range.end) break;
+      const std::unique_ptr<Cursor> cursor =
+          partition.ScanAndLock(range, ScanDirection::kForward, lock);
+      const bool has_entry = cursor->Next();
+      if (HasErrorCode(cursor->status(), errors::kLockNotAvailable)) continue;
+      header.first_change_key = has_entry ? cursor->key() : std::string_view(range.end);
+      return cursor->status();
+    }
+    return OkStatus();
+  }
+
+  const catalog::MaterializedView view_;
+};
+
+ProgramPointer MakeProgram(const plan::ViewDefinition& definition, access::Program::Kind kind) {
+  const catalog::Table& table = *definition.table;
+  std::string code = MakeProgramHeader(ProgramKind::kViewMerge);
+  ByteWriter writer(&code);
+  writer.WriteBool(kind == access::Program::Kind::kWrite);
+  writer.WriteString(catalog::EncodeTable(table));
+  writer.WriteRaw(EncodeViewDefinition(definition));
+  return std::make_shared<access::Program>(
+      kind, std::vector<access::TableVersion>{{table.id, table.version}}, std::move(code));
+}
+
+}  // namespace
+
+StatusOr<LoadedProgramPointer> LoadViewMergeProgram(ByteReader& reader) {
+  const bool is_write = reader.ReadBool();
+  TL_ASSIGN_OR_RETURN(catalog::TablePointer table, catalog::DecodeTable(reader.ReadString()));
+  TL_ASSIGN_OR_RETURN(plan::ViewDefinition definition,
+                      DecodeViewDefinition(reader.remaining(), std::move(table)));
+  if (is_write) return std::make_shared<MergeWriteProgram>(definition.view());
+  return std::make_shared<MergeReadProgram>(std::move(definition));
+}
+
+ViewMerger::ViewMerger(const plan::ViewDefinition& definition)
+    : read_program_(MakeProgram(definition, access::Program::Kind::kScan)),
+      write_program_(MakeProgram(definition, access::Program::Kind::kWrite)) {}
+
+StatusOr<ViewMerger::Progress> ViewMerger::RunBatch(access::DataClient& client,
+                                                    PartitionId partition, bool can_build) const {
+  std::string arguments;
+  ByteWriter(&arguments).WriteBool(can_build);
+  TL_ASSIGN_OR_RETURN(const std::string batch,
+                      CallPartition(client, read_program_, partition, arguments));
+  ByteReader reader(batch);
+  const Progress progress{reader.ReadVarint(), reader.ReadVarint(), reader.ReadBool()};
+  if (!reader.ok()) return MakeMalformedError("merge of a materialized view");
+  if (reader.empty()) return progress;
+  TL_ASSIGN_OR_RETURN(const std::string output,
+                      CallPartition(client, write_program_, partition, reader.remaining()));
+  return output.empty() ? Progress{.has_more = true} : progress;
+}
+
+}  // namespace twinleaf::execution

@@ -1,0 +1,37 @@
+#ifndef TWINLEAF_EXECUTION_VIEWS_VIEW_MERGE_H_
+#define TWINLEAF_EXECUTION_VIEWS_VIEW_MERGE_H_
+
+#include <cstdint>
+
+#include "access/data_session.h"
+#include "execution/call_channel.h"
+#include "plan/view_definition.h"
+
+namespace twinleaf::execution {
+
+// Moves the log entries of a materialized view into its groups, and builds the groups of a new
+// view. Neither changes the result of a query. A batch reads a snapshot and then writes only the
+// view's own keys, so it locks no row. Any number of mergers can run at once. Immutable.
+class ViewMerger {
+ public:
+  struct Progress {
+    uint64_t entry_count = 0;
+    uint64_t row_count = 0;  // That the build has read.
+    bool has_more = false;
+  };
+
+  explicit ViewMerger(const plan::ViewDefinition& definition);
+
+  // `can_build` requires that the table versions without the view have been fenced. Must be called
+  // on a fiber.
+  StatusOr<Progress> RunBatch(access::DataClient& client, PartitionId partition,
+                              bool can_build) const;
+
+ private:
+  ProgramPointer read_program_;
+  ProgramPointer write_program_;
+};
+
+}  // namespace twinleaf::execution
+
+#endif  // TWINLEAF_EXECUTION_VIEWS_VIEW_MERGE_H_

@@ -1,0 +1,230 @@
+// Materialized views with concurrent transactions, bulk jobs and faults.
+
+#include <absl/strings/str_replace.h>
+#include <re2/re2.h>
+
+#include "tests/simulation/aggregator/forced_recovery_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+constexpr int kGroupCount = 2;
+constexpr std::string_view kDashboard =
+    "SELECT category, COUNT(*), MIN(stock), MAX(stock), SUM(stock) FROM items GROUP BY 1 ORDER BY "
+    "1";
+
+class MaterializedViewTest : public ForcedRecoveryTest {
+ protected:
+  void SetUp() override {
+    ForcedRecoveryTest::SetUp();
+    Execute("CREATE TABLE items (id INT PRIMARY KEY, category INT, stock INT NOT NULL, note INT)");
+    Execute("INSERT INTO items SELECT n, n % 2, n, 0 FROM numbers");
+    Execute(
+        "CREATE MATERIALIZED VIEW totals AS SELECT category, MIN(stock) AS lowest, SUM(stock) AS "
+        "total "
+        "FROM items GROUP BY category");
+  }
+
+  void WaitForMerge() { cluster_->RunFor(6s); }
+
+  int CountReadRows(std::string_view query) {
+    int count = -1;
+    EXPECT_TRUE(RE2::PartialMatch(Query(fmt::format("EXPLAIN ANALYZE {}", query)),
+                                  "rows_read=(\\d+)", &count));
+    return count;
+  }
+
+  void ExpectExactAnswer(std::string_view query = kDashboard) {
+    const std::string expected =
+        Query(absl::StrReplaceAll(std::string(query), {{"FROM items", "FROM items USE INDEX ()"}}));
+    EXPECT_TRUE(client_->rows().has_value()) << expected;
+    EXPECT_EQ(Query(query), expected);
+  }
+
+  // The answer must be exact at once, and must soon come from the groups alone.
+  void ExpectMaintainedView() {
+    ExpectExactAnswer();
+    WaitForMerge();
+    ExpectExactAnswer();
+    EXPECT_LE(CountReadRows(kDashboard), kGroupCount * GetState().partitions_size());
+  }
+
+  // Loads 20 rows with a file that is large enough for a job.
+  void LoadRows(int first_id, std::string_view modifier) {
+    std::string file;
+    for (int id = first_id; id < first_id + 20; ++id) {
+      file += fmt::format("{}\t1\t{}\t{}\n", id, -id, std::string(1 << 20, 'x'));
+    }
+    client_->SetLocalFile(std::move(file));
+    Execute(fmt::format(
+        "LOAD DATA LOCAL INFILE 'f' {} INTO TABLE items (id, category, stock, @padding)",
+        modifier));
+  }
+};
+
+TEST_F(MaterializedViewTest, QueryReadsGroupsInsteadOfRows) {
+  EXPECT_LE(CountReadRows(kDashboard), kGroupCount * GetState().partitions_size());
+  Execute("DELETE FROM items WHERE stock < 60 OR stock > 90");
+  ExpectMaintainedView();
+  EXPECT_EQ(Query("SELECT * FROM totals ORDER BY 1"), "0,60,1200;1,61,1125");
+  Execute("DELETE FROM items WHERE category = 0");
+  ExpectMaintainedView();
+  Execute("DROP MATERIALIZED VIEW totals");
+  EXPECT_EQ(CountStoredEntries(), 15);
+}
+
+TEST_F(MaterializedViewTest, IncrementsShareTheirRowAndCommitInAnyOrder) {
+  const std::unique_ptr<TestClient> first = Connect(1);
+  const auto add_to_stock = [](TestClient& client, int amount) {
+    EXPECT_EQ(client.Query("BEGIN"), "OK");
+    EXPECT_THAT(
+        client.Query(fmt::format("UPDATE items SET stock = stock + {} WHERE id = 1", amount)),
+        StartsWith("OK 1"));
+  };
+  // A statement shares its row only after some commits.
+  for (int i = 0; i < 10; ++i) {
+    add_to_stock(*client_, 10);
+    Execute("COMMIT");
+  }
+  add_to_stock(*first, 50);
+  // The log's start must not pass the open entry, although later ones are merged.
+  for (const char* expected : {"111", "121"}) {
+    add_to_stock(*client_, 10);
+    Execute("COMMIT");
+    EXPECT_EQ(Query("SELECT MAX(stock) FROM items"), expected);
+    ExpectMaintainedView();
+  }
+  ASSERT_EQ(first->Query("COMMIT"), "OK");
+  EXPECT_EQ(Query("SELECT MIN(stock), MAX(stock) FROM items"), "2,171");
+  Execute("UPDATE items SET category = 0 WHERE id = 1");
+  Execute("UPDATE items SET stock = stock + 1 WHERE id = 1");
+  ExpectMaintainedView();
+}
+
+TEST_F(MaterializedViewTest, TransactionSeesItsSnapshotAndItsOwnWrites) {
+  const std::unique_ptr<TestClient> other = Connect(1);
+  Execute("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+  for (const char* assignment :
+       {"note = note + 1", "stock = stock + 3", "stock = 7", "note = 99"}) {
+    Execute("BEGIN");
+    const std::string first_answer = Query(kDashboard);
+    ASSERT_THAT(other->Query("UPDATE items SET stock = stock - 50 WHERE id < 9"),
+                StartsWith("OK 8"));
+    WaitForMerge();
+    EXPECT_EQ(Query(kDashboard), first_answer);
+    Execute("UPDATE items SET stock = stock * 2 WHERE id = 100");
+    ExpectExactAnswer();
+    EXPECT_LT(CountReadRows(kDashboard), 100);
+    Execute("SAVEPOINT earlier");
+    Execute(fmt::format("UPDATE items SET {} WHERE id = 1", assignment));
+    ExpectExactAnswer();
+    Execute("ROLLBACK TO earlier");
+    ExpectExactAnswer();
+    Execute("COMMIT");
+  }
+  ExpectMaintainedView();
+}
+
+TEST_F(MaterializedViewTest, IncrementsAreResolvedAcrossBatches) {
+  Execute("DELETE FROM items WHERE id > 2");
+  Execute("ALTER TABLE items ADD SHARD KEY (note), DROP PRIMARY KEY, ADD PRIMARY KEY (note, id)");
+  WaitForMerge();
+  // The lock pauses the merges.
+  Execute("SET autocommit = 0");
+  Execute("LOCK TABLES items WRITE, numbers a READ, numbers b READ");
+  for (int i = 0; i < 14; ++i) {
+    Execute("UPDATE items SET stock = stock - 9 WHERE note = 0 AND id = 1");
+    Execute("COMMIT");
+    if (i != 11) continue;
+    Execute(
+        "INSERT INTO items SELECT 2, 0, 0, 0 FROM numbers a, numbers b WHERE b.n <= 42 "
+        "ON DUPLICATE KEY UPDATE stock = items.stock + 1");
+    Execute("COMMIT");
+  }
+  Execute("UNLOCK TABLES");
+  Execute("SET autocommit = 1");
+  ExpectMaintainedView();
+  EXPECT_EQ(Query("SELECT MIN(stock), MAX(stock) FROM items"), "-125,4202");
+}
+
+TEST_F(MaterializedViewTest, SurvivesSchemaChanges) {
+  for (const char* change :
+       {"ADD extra INT FIRST", "ADD KEY (note)", "MODIFY stock BIGINT NOT NULL",
+        "MODIFY stock DECIMAL(9, 1)", "MODIFY category CHAR(3)", "ADD SHARD KEY (note)",
+        "DROP PRIMARY KEY"}) {
+    SCOPED_TRACE(change);
+    Execute(fmt::format("ALTER TABLE items {}", change));
+    Execute("UPDATE items SET stock = stock + 30, note = id WHERE stock < 40");
+    ExpectMaintainedView();
+  }
+  Execute("TRUNCATE items");
+  EXPECT_EQ(Query(kDashboard), "");
+  Execute("INSERT INTO items (id, category, stock, note) SELECT n, 0, n, n FROM numbers");
+  ExpectMaintainedView();
+  Execute("DROP TABLE items");
+  WaitForMerge();
+  EXPECT_EQ(CountStoredEntries(), 0);
+}
+
+TEST_F(MaterializedViewTest, SurvivesLoads) {
+  for (const int first_id : {300, 200}) {
+    LoadRows(first_id, "");
+    Execute(fmt::format("DELETE FROM items WHERE id = {}", first_id + 19));
+    ExpectMaintainedView();
+  }
+  Execute("DELETE FROM items");
+  LoadRows(1, "REPLACE");
+  Execute("INSERT INTO items SELECT n + 20, 0, n, 0 FROM numbers");
+  ExpectMaintainedView();
+  EXPECT_EQ(
+      Query("SELECT COUNT(*) FROM information_schema.SCHEMA_JOBS WHERE OPERATION = 'LOAD DATA'"),
+      "3");
+}
+
+TEST_F(MaterializedViewTest, SurvivesARestore) {
+  Execute("UPDATE items SET stock = stock - 10 WHERE id = 1");
+  Execute("BACKUP DATABASE shop TO 'backup'");
+  Execute("RESTORE DATABASE copy FROM 'backup'");
+  Execute("DROP DATABASE shop");
+  Execute("USE copy");
+  EXPECT_EQ(Query("SELECT lowest FROM totals ORDER BY 1"), "-9;2");
+  ExpectMaintainedView();
+}
+
+TEST_F(MaterializedViewTest, IsMergedAfterAFailoverAndWithoutAMaster) {
+  Execute("UPDATE items SET stock = -stock");
+  StopFirstLeaf();
+  for (int i = 0; i < 3; ++i) cluster_->GetAggregator(i).Kill();
+  Execute("UPDATE items SET stock = stock * 3");
+  ExpectMaintainedView();
+}
+
+TEST_F(MaterializedViewTest, FollowsTheRepairAfterForce) {
+  StopFirstLeaf();
+  Execute("UPDATE items SET id = id + 1000, stock = stock + 7");
+  Execute("CREATE MATERIALIZED VIEW later AS SELECT MAX(id), COUNT(*) FROM items");
+  WaitForMerge();
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT * FROM later"), "1100,100");
+  ExpectMaintainedView();
+}
+
+TEST_F(MaterializedViewTest, ReaderNeedsPrivilegesOnlyOnTheView) {
+  Execute("CREATE USER reader IDENTIFIED BY 'password'");
+  Execute("GRANT SELECT ON shop.totals TO reader");
+  TestClient reader(&cluster_->simulator(), cluster_->client_environment(),
+                    cluster_->GetAggregator(4).GetMysqlAddress());
+  ASSERT_EQ(reader.LogIn("reader", "password", "shop"), "OK");
+  EXPECT_EQ(reader.Query("SELECT SUM(total) FROM totals"), "5050");
+  EXPECT_THAT(reader.Query(kDashboard), HasSubstr("denied"));
+  Execute("GRANT SELECT, CREATE VIEW ON shop.* TO reader");
+  EXPECT_THAT(reader.Query("CREATE MATERIALIZED VIEW v AS SELECT COUNT(*) FROM items"),
+              HasSubstr("INDEX command denied"));
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
