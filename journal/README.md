@@ -63,6 +63,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Lookup indexes and unsharded tables](design/lookup-indexes.md)
 - [Locks that pass to another session](design/lost-locks.md)
 - [The replicated map and the election](design/map-register.md)
+- [Materialized views as a log and stored groups](design/materialized-views.md)
 - [Module boundaries, fibers and the runtime](design/module-boundaries.md)
 - [Rotating the cluster secret, and testing upgrades](design/online-maintenance.md)
 - [Online schema changes](design/online-schema-changes.md)

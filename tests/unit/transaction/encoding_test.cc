@@ -137,7 +137,8 @@ TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
                         true};
   EXPECT_EQ(
       EncodeToString(WriteAndPrepare{write, {5, {5, 6}}}),
-      ParseHex("06 1c000000 01020304 0173 01 0506 01 0161 0a0b 07 080201000304 09 02 01 05 020506"));
+      ParseHex(
+          "06 1c000000 01020304 0173 01 0506 01 0161 0a0b 07 080201000304 09 02 01 05 020506"));
   EXPECT_EQ(EncodeToString(Prepare{{1, 2, {5}, 3, 4}, {5, {5, 6}}}),
             ParseHex("12 0a000000 01 02 0105 03 04 05 020506"));
   EXPECT_EQ(
