@@ -12,6 +12,10 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-fram
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports false positives in std::string and std::optional for these two.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+  if(TWINLEAF_SANITIZERS)
+    # Fewer garbage collections save a fifth of the compile time, for up to 500 MB in each job.
+    add_compile_options(--param=ggc-min-heapsize=500000)
+  endif()
 endif()
 if(TWINLEAF_SANITIZERS)
   add_compile_options(-fsanitize=${TWINLEAF_SANITIZERS} -fno-sanitize-recover=all)
