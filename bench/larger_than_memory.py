@@ -68,8 +68,7 @@ class Benchmark:
     def run_action(self, action: str) -> None:
         command = self._marketplace.get_command(action)
         output = run_program(*command, timeout_seconds=TIMEOUT_SECONDS)
-        paths = (self._system.directory / SURVIVOR).rglob("*.sst")
-        stored_size = sum(path.stat().st_size for path in paths if path.exists())
+        stored_size = self._system.cluster.get_stored_size(SURVIVOR)
         peak_size = read_memory_bytes(self._system.cluster.get_pid(SURVIVOR), "VmHWM")
         print(
             output.strip(),

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
 import re
@@ -114,6 +115,14 @@ class Cluster:
 
     def get_pid(self, name: str) -> int:
         return int((self.directory / f"{name}.pid").read_text().split()[0])
+
+    def get_stored_size(self, name: str) -> int:
+        """Returns the size of a leaf's table files."""
+        size = 0
+        for path in (self.directory / name).glob("shard-*/rows/*.sst"):
+            with contextlib.suppress(FileNotFoundError):
+                size += path.stat().st_size
+        return size
 
     def find_master(self) -> str | None:
         masters = (node["name"] for node in self.get_status()["nodes"] if node.get("is_master"))
