@@ -27,6 +27,11 @@ void AddOptions(CLI::App& command, Options& options) {
   command.add_option("--hosts", options.hosts, "HOST:PORT of each server")
       ->delimiter(',')
       ->required();
+  command
+      .add_option("--reconnect-hosts", options.reconnect_hosts,
+                  "For lost connections; default: --hosts")
+      ->delimiter(',');
+  command.add_flag("--tls", options.uses_tls, "Use TLS, without verifying the certificate");
   command.add_option("--user", options.user);
   command.add_option("--password", options.password);
   command.add_option("--database", options.database, "`load` drops and creates it");
@@ -49,6 +54,10 @@ void AddOptions(CLI::App& command, Options& options) {
   command.add_option("--duration", options.duration_seconds, "Seconds; SIGINT ends a run earlier")
       ->check(CLI::PositiveNumber);
   command.add_option("--warmup", options.warmup_seconds, "Seconds before the measured duration");
+  command.add_option("--start-time", options.start_unix_time,
+                     "Connect, and then wait until this Unix time");
+  command.add_option("--error-log", options.error_log_path,
+                     "Append each error to this file, as a line of JSON");
   AddChoice(command, "--protocol", options.protocol, "Default: prepared",
             {{"prepared", Protocol::kPrepared}, {"text", Protocol::kText}});
   AddChoice(command, "--mix", options.mix, "Default: marketplace",

@@ -41,6 +41,8 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     mysql_options(mysql_, MYSQL_OPT_NONBLOCK, nullptr);
     mysql_options(mysql_, MYSQL_OPT_PROTOCOL, &protocol);
     mysql_options(mysql_, MYSQL_SET_CHARSET_NAME, "utf8mb4");
+    const my_bool uses_tls = options_.uses_tls ? 1 : 0;
+    mysql_options(mysql_, MYSQL_OPT_SSL_ENFORCE, &uses_tls);
     const MYSQL* result = Await(mysql_real_connect_start, mysql_real_connect_cont, mysql_,
                                 host.c_str(), options_.user.c_str(), options_.password.c_str(),
                                 database.empty() ? nullptr : database.c_str(), port, nullptr, 0);

@@ -22,6 +22,9 @@ enum class Mix {
 
 struct Options {
   std::vector<std::string> hosts;
+  // Where a lost connection is opened again. Empty selects `hosts`.
+  std::vector<std::string> reconnect_hosts;
+  bool uses_tls = false;
   std::string user = "root";
   std::string password;
   std::string database = "marketplace";
@@ -47,6 +50,10 @@ struct Options {
   double checkout_zipf_exponent = 0.8;
   uint32_t duration_seconds = 10;
   uint32_t warmup_seconds = 0;
+  // Seconds since 1970, before which no operation starts.
+  double start_unix_time = 0;
+  // If not empty, the file to which each error is appended as a line of JSON.
+  std::string error_log_path;
   // Immediate retries of an operation after a retryable error.
   uint32_t retry_count = 0;
 };

@@ -128,6 +128,8 @@ Status RunMarketplace(Options options) {
   fmt::print(stderr, "{} connections in {} processes\n", options.connection_count,
              options.process_count);
 
+  std::this_thread::sleep_until(std::chrono::system_clock::time_point() +
+                                std::chrono::duration<double>(options.start_unix_time));
   control.phase = Phase::kRunning;
   const auto start_time = steady_clock::now();
   const std::chrono::duration<double> start_wall_time =

@@ -42,7 +42,7 @@ class ConnectionPool {
       while (connections_.size() < count) {
         SqlConnection* connection =
             connections_.emplace_back(CreateConnection(options_, environment_.loop)).get();
-        TL_RETURN_IF_ERROR(OpenConnection(*connection));
+        TL_RETURN_IF_ERROR(OpenConnection(*connection, options_.hosts));
         idle_connections_.push_back(connection);
       }
       return OkStatus();
@@ -73,9 +73,8 @@ class ConnectionPool {
   double GetQueuedShare() const { return queued_count_ / std::max<double>(submitted_count_, 1); }
 
  private:
-  Status OpenConnection(SqlConnection& connection) {
-    return connection.Open(options_.hosts[next_host_index_++ % options_.hosts.size()],
-                           options_.database);
+  Status OpenConnection(SqlConnection& connection, const std::vector<std::string>& hosts) {
+    return connection.Open(hosts[next_host_index_++ % hosts.size()], options_.database);
   }
 
   void StartIdleConnection() {
@@ -89,7 +88,9 @@ class ConnectionPool {
 
   void RunNextOperation(SqlConnection& connection) {
     if (!connection.IsOpen()) {
-      if (!OpenConnection(connection).ok()) io::SleepFiber(kReconnectDelay);
+      const auto& hosts =
+          options_.reconnect_hosts.empty() ? options_.hosts : options_.reconnect_hosts;
+      if (!OpenConnection(connection, hosts).ok()) io::SleepFiber(kReconnectDelay);
     } else if (is_closed_loop_) {
       workload_->Run(connection, workload_->DrawOperation(environment_.clock->GetMonotonicTime()));
     } else {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <nlohmann/json.hpp>
 #include <numeric>
 #include <vector>
 
@@ -131,7 +132,7 @@ void Workload::Run(SqlConnection& connection, const Operation& operation) {
                               ? RunAttemptInTransaction(attempt, operation)
                               : RunAttempt(attempt, operation);
     if (status.ok()) return;
-    RecordFailure(connection, status);
+    RecordFailure(attempt, operation, status);
     if (!HasErrorCode(status, errors::kRetryable)) return;
   }
 }
@@ -382,7 +383,8 @@ Status Workload::WriteCounted(Attempt& attempt, WriteCounts& counts, const char*
   return status;
 }
 
-void Workload::RecordFailure(const SqlConnection& connection, const Status& status) {
+void Workload::RecordFailure(const Attempt& attempt, const Operation& operation,
+                             const Status& status) {
   const ErrorCode code = GetErrorCode(status);
   Event event = Event::kOtherError;
   if (code == kWrongAnswer) {
@@ -393,10 +395,20 @@ void Workload::RecordFailure(const SqlConnection& connection, const Status& stat
     event = Event::kRetryableError;
   } else if (code.sql_state == errors::kOutcomeUnknown.sql_state) {
     event = Event::kUnknownOutcome;
-  } else if (!connection.IsOpen()) {
+  } else if (!attempt.connection.IsOpen()) {
     event = Event::kConnectionLost;
   }
   counters_->RecordEvent(event);
+  if (event != Event::kSoldOut && error_log_.is_open()) {
+    using Seconds = std::chrono::duration<double>;
+    const nlohmann::json entry = {
+        {"unix_time", Seconds(clock_->GetWallTime().time_since_epoch()).count()},
+        {"latency_seconds", Seconds(clock_->GetMonotonicTime() - attempt.start_time).count()},
+        {"is_dashboard", operation.kind >= Kind::kCategoryDashboard},
+        {"number", code.number},
+        {"message", std::string(GetMessage(status))}};
+    error_log_ << entry.dump() << '\n' << std::flush;
+  }
   if (event != Event::kSoldOut && reported_error_numbers_.insert(code.number).second) {
     fmt::print(stderr, "first error {} of worker {}: {}\n", code.number, worker_index_,
                GetMessage(status));

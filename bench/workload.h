@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <fstream>
 #include <random>
 #include <set>
 #include <string>
@@ -118,7 +119,7 @@ class Workload {
   // An autocommit write of one row, whose outcome goes into `counts`.
   Status WriteCounted(Attempt& attempt, WriteCounts& counts, const char* sql,
                       std::initializer_list<Parameter> parameters);
-  void RecordFailure(const SqlConnection& connection, const Status& status);
+  void RecordFailure(const Attempt& attempt, const Operation& operation, const Status& status);
   int64_t CreateOrderId();
   std::string FormatWallTime(Duration offset) const;
 
@@ -135,6 +136,7 @@ class Workload {
   int64_t last_order_time_ = 0;
   uint32_t dashboard_count_ = 0;
   std::set<uint16_t> reported_error_numbers_;
+  std::ofstream error_log_{options_.error_log_path, std::ios::app};
 };
 
 }  // namespace twinleaf::bench
