@@ -11,6 +11,11 @@ ResourceSet DecodeResources(const auto& message) {
   return ResourceSet::Decode({encoded.data(), static_cast<size_t>(encoded.size())});
 }
 
+// The global read lock and the backup lock. Their holder can also take table locks.
+bool IsInstanceLock(const LockRegistry::Entry& lock) {
+  return lock.resources.FindMode(kDefinitions) == Mode::kRead;
+}
+
 }  // namespace
 
 bool LockRegistry::Entry::IsEnforcedBy(ThreadId thread_id) const {
@@ -77,6 +82,16 @@ const LockRegistry::Entry* LockRegistry::FindEntry(LockId id) const {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
+bool LockRegistry::DelaysLock(const Entry& earlier, const Entry& later) const {
+  // The session of `later` may hold the lock for which `earlier` waits, unless both are table
+  // locks.
+  return std::ranges::none_of(entries_, [&](const auto& item) {
+    const Entry& held = item.second;
+    return held.request.is_granted() && held.resources.ConflictsWith(earlier.resources) &&
+           (IsInstanceLock(held) || IsInstanceLock(later));
+  });
+}
+
 bool LockRegistry::HasPrecedingLock(const Entry& entry) const {
   const auto get_order = [](const Entry& lock) {
     return std::pair(lock.request.priority(), lock.id);
@@ -86,7 +101,8 @@ bool LockRegistry::HasPrecedingLock(const Entry& entry) const {
     if (other.id == entry.id || !other.resources.ConflictsWith(entry.resources)) return false;
     if (other.enforcement_time) return true;
     if (entry.request.is_granted()) return false;
-    return other.request.is_granted() || (get_order(other) < get_order(entry) && !IsQueued(other));
+    return other.request.is_granted() ||
+           (get_order(other) < get_order(entry) && DelaysLock(other, entry));
   });
 }
 

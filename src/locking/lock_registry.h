@@ -41,8 +41,8 @@ class LockRegistry {
   // Call it before any other use of the registry.
   void RemoveExpired(MonotonicTime now);
 
-  // Returns whether `entry` waits for a granted lock. It then delays neither statements nor other
-  // locks, because the holder of the granted lock may be waiting for those.
+  // Returns whether `entry` waits for a granted lock. It then delays no statement,
+  // because the holder of the granted lock may be waiting for those.
   bool IsQueued(const Entry& entry) const;
 
   // Returns null if there is no such lock.
@@ -50,6 +50,8 @@ class LockRegistry {
   const std::map<LockId, Entry>& entries() const { return entries_; }
 
  private:
+  // Returns whether the waiting lock `earlier` precedes the conflicting lock `later`.
+  bool DelaysLock(const Entry& earlier, const Entry& later) const;
   bool HasPrecedingLock(const Entry& entry) const;
 
   std::map<LockId, Entry> entries_;

@@ -219,14 +219,12 @@ TEST_F(LockTablesTest, AlterTableHoldsTheLockOfItsClause) {
   }
 }
 
-// An expected failure: journal/bugs/open/write-lock-starvation.md.
 TEST_F(LockTablesTest, AWaitingWriteLockBlocksLaterReadLocks) {
   ExecuteAll(*client_, {"LOCK TABLES items READ"});
   Start(*other_, "LOCK TABLES items WRITE");
   const auto reader = ConnectAs(1, "root");
   ExecuteAll(*reader, {"SET lock_wait_timeout = 1"});
-  const std::string answer = reader->Query("LOCK TABLES items READ");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsError(1205)), "OK");
+  EXPECT_THAT(reader->Query("LOCK TABLES items READ"), IsError(1205));
   ExecuteAll(*reader, {"UNLOCK TABLES"});
   ExecuteAll(*client_, {"UNLOCK TABLES"});
   EXPECT_EQ(other_->ReadAnswer(), "OK");
