@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -49,8 +50,8 @@ Status WriteCheckedFile(Disk& disk, const std::string& path, uint32_t format_ver
   return status;
 }
 
-StatusOr<std::string> ReadCheckedFile(Disk& disk, const std::string& path,
-                                      uint32_t format_version) {
+StatusOr<std::string> ReadCheckedFile(Disk& disk, const std::string& path, uint32_t format_version,
+                                      uint32_t min_format_version) {
   TL_ASSIGN_OR_RETURN(auto file, disk.OpenFile(path, Disk::OpenMode::kExisting));
   TL_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   TL_ASSIGN_OR_RETURN(std::string bytes, file->Read(0, size));
@@ -61,7 +62,8 @@ StatusOr<std::string> ReadCheckedFile(Disk& disk, const std::string& path,
   if (!reader.ok() || checksum != XXH3_64bits(body.data(), body.size())) {
     return MakeError(errors::kCorruption, "{} is damaged: its checksum does not match", path);
   }
-  if (stored_version != format_version) {
+  if (stored_version > format_version ||
+      stored_version < std::min(format_version, min_format_version)) {
     return MakeError(errors::kUnsupported, "{} has format version {}, expected {}", path,
                      stored_version, format_version);
   }

@@ -88,8 +88,10 @@ Status WriteCheckedFile(Disk& disk, const std::string& path, uint32_t format_ver
                         absl::FunctionRef<Status(PartWriter)> write_contents);
 
 // Returns what WriteCheckedFile() stored, or errors::kCorruption for a damaged file, or
-// errors::kUnsupported for another `format_version`. Blocks.
-StatusOr<std::string> ReadCheckedFile(Disk& disk, const std::string& path, uint32_t format_version);
+// errors::kUnsupported for a version that is neither `format_version` nor from `min_format_version`
+// up to it. Blocks.
+StatusOr<std::string> ReadCheckedFile(Disk& disk, const std::string& path, uint32_t format_version,
+                                      uint32_t min_format_version = UINT32_MAX);
 
 }  // namespace twinleaf::io
 

@@ -15,10 +15,9 @@ namespace twinleaf::consensus {
 inline std::optional<std::string> ReadUnversionedStateFile(io::Disk& disk,
                                                            const std::string& path) {
   constexpr uint32_t kLastFormatVersion = 4;
-  for (uint32_t version = 1; version <= kLastFormatVersion; ++version) {
-    StatusOr<std::string> contents = io::ReadCheckedFile(disk, path, version);
-    if (contents.ok()) return *std::move(contents);
-  }
+  StatusOr<std::string> contents =
+      io::ReadCheckedFile(disk, path, kLastFormatVersion, /*min_format_version=*/1);
+  if (contents.ok()) return *std::move(contents);
   return std::nullopt;
 }
 

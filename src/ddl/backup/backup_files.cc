@@ -9,6 +9,10 @@
 namespace twinleaf::ddl {
 namespace {
 
+constexpr uint32_t kManifestFormatVersion =
+    GetConstantFormatVersion<StoredFormat::kBackupManifest>();
+// It has no accounts and no position in the log archive.
+constexpr uint32_t kMinManifestFormatVersion = 2;
 constexpr std::string_view kManifestName = "manifest";
 
 std::string MakeReservationName(uint64_t job_id) { return fmt::format("running-{}", job_id); }
@@ -100,7 +104,7 @@ Status BackupFiles::WriteManifest(const Manifest& manifest) const {
     }));
   }
   return RunOnWorker([&](io::Disk& disk) {
-    return io::WriteCheckedFile(disk, GetPath(kManifestName), kBackupFormatVersion,
+    return io::WriteCheckedFile(disk, GetPath(kManifestName), kManifestFormatVersion,
                                 manifest.SerializeAsString());
   });
 }
@@ -113,13 +117,13 @@ StatusOr<Manifest> BackupFiles::ReadManifest() const {
       return MakeError(errors::kBackupNotFound,
                        "Backup '{}' is not in this aggregator's backup directory", name());
     }
-    const StatusOr<std::string> bytes =
-        io::ReadCheckedFile(disk, GetPath(kManifestName), kBackupFormatVersion);
+    const StatusOr<std::string> bytes = io::ReadCheckedFile(
+        disk, GetPath(kManifestName), kManifestFormatVersion, kMinManifestFormatVersion);
     if (HasErrorCode(bytes.status(), errors::kUnsupported)) {
       return MakeError(errors::kUnsupported,
-                       "Backup '{}' does not have format version {}. Restore it with the release "
-                       "that wrote it, and upgrade that cluster",
-                       name(), kBackupFormatVersion);
+                       "Backup '{}' does not have a format version from {} to {}. Restore it with "
+                       "the release that wrote it, and upgrade that cluster",
+                       name(), kMinManifestFormatVersion, kManifestFormatVersion);
     }
     TL_RETURN_IF_ERROR(ExplainReadError(bytes.status(), kManifestName));
     return manifest.ParseFromString(*bytes) ? OkStatus()

@@ -17,8 +17,9 @@
 
 namespace twinleaf::ddl {
 
-// The format version of the files that this release writes.
-inline constexpr uint32_t kBackupFormatVersion = GetConstantFormatVersion<StoredFormat::kBackup>();
+// The format version of the files of rows.
+inline constexpr uint32_t kBackupFormatVersion =
+    GetConstantFormatVersion<StoredFormat::kBackupRows>();
 
 // The directory of one backup. Its calls suspend the fiber while a worker thread uses the disk.
 // The manifest is written last, so a backup without one is incomplete.
