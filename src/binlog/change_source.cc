@@ -57,7 +57,7 @@ class ChangeSource {
         stream_(stream),
         start_timestamp_(start_timestamp),
         end_timestamp_(end_timestamp),
-        merger_(stream.partitions(), start_timestamp, execution::GetRowFieldCodec()) {}
+        merger_(stream.partitions(), start_timestamp, execution::GetRowFieldCodec(), &spiller_) {}
 
   transaction::ChangeMerger& merger() { return merger_; }
 
@@ -181,6 +181,7 @@ class ChangeSource {
       ChangeLogRequest::Partition& entry = *request.add_partitions();
       entry.set_id(id);
       entry.set_next_lsn(partition.next_lsn);
+      entry.set_min_epoch(map_->GetPartition(id).loss_epoch());
       const Timestamp timestamp = merger_.GetClosedTimestamp(id);
       Timestamp margin = timestamp == start_timestamp_ ? kFirstSeekMargin : kSeekMargin;
       if (partition.search_count + 1 == kMaxSearchCount) margin = timestamp;
@@ -229,6 +230,7 @@ class ChangeSource {
   const Stream& stream_;
   const Timestamp start_timestamp_;
   const Timestamp end_timestamp_;
+  spill::ChunkSpiller spiller_ = context_.CreateSpiller();
   transaction::ChangeMerger merger_;
   MemoryReservation memory_;
   topology::ClusterMapPointer map_;

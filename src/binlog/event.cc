@@ -123,12 +123,12 @@ Event MakeCommitEvent(uint64_t transaction_id) {
   return event;
 }
 
-Event MakeGtidEvent(const GtidDescription& gtid, const std::vector<Event>& events) {
+Event MakeGtidEvent(const GtidDescription& gtid, const TransactionEvents& events) {
   constexpr uint8_t kLogicalClockTypeCode = 2;
   constexpr size_t kCommitTimeSize = 7;
   Event event{EventType::kGtid};
   ByteWriter writer(&event.body);
-  writer.WriteBool(events.back().type == EventType::kQuery);  // It has a statement.
+  writer.WriteBool(events.is_statement);
   writer.WriteRaw(gtid.uuid);
   writer.WriteFixed(gtid.number);
   writer.WriteFixed(kLogicalClockTypeCode);
@@ -137,8 +137,7 @@ Event MakeGtidEvent(const GtidDescription& gtid, const std::vector<Event>& event
   WriteLittleEndian(gtid.commit_time.time_since_epoch() / std::chrono::microseconds(1),
                     kCommitTimeSize, writer);
   // The size of the transaction includes its own encoding.
-  uint64_t size = event.GetSize() + sizeof(kWriterVersionNumber);
-  for (const Event& other : events) size += other.GetSize();
+  const uint64_t size = event.GetSize() + sizeof(kWriterVersionNumber) + events.size;
   size_t field_size = 1;
   while (GetPackedIntegerSize(size + field_size) != field_size) ++field_size;
   WritePackedInteger(size + field_size, writer);

@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_BINLOG_EVENT_H_
 #define TWINLEAF_BINLOG_EVENT_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -8,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/status.h"
 #include "base/time.h"
 
 // The events of MySQL's binary log format, version 4, with CRC32 checksums.
@@ -83,14 +86,22 @@ Event MakeRotateEvent(std::string_view file_name, uint64_t offset);
 Event MakeQueryEvent(std::string_view database, std::string_view statement);
 Event MakeCommitEvent(uint64_t transaction_id);
 
+using EventVisitor = absl::FunctionRef<Status(const Event&)>;
+
+// The events of a transaction that follow its GTID event. They need not fit in memory.
+struct TransactionEvents {
+  bool is_statement = false;
+  uint64_t size = 0;  // The sum of Event::GetSize().
+  absl::FunctionRef<Status(EventVisitor)> visit_events;
+};
+
 struct GtidDescription {
   std::string_view uuid;
   uint64_t number = 0;
   uint64_t number_in_file = 0;  // From 1.
   WallTime commit_time;
 };
-// `events` are the other events of the transaction.
-Event MakeGtidEvent(const GtidDescription& gtid, const std::vector<Event>& events);
+Event MakeGtidEvent(const GtidDescription& gtid, const TransactionEvents& events);
 
 }  // namespace twinleaf::binlog
 

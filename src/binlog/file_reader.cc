@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <optional>
-#include <vector>
 
 #include "base/errors.h"
 #include "base/gtid_set.h"
@@ -34,15 +33,14 @@ class FileDivider final : public TransactionVisitor {
   }
 
   Status VisitTransaction(Timestamp timestamp, const ResumePoint& start,
-                          const std::vector<Event>& events) override {
+                          const TransactionEvents& events) override {
     TL_RETURN_IF_ERROR(RotateIfDue(start));
     timestamp_ = timestamp;
     if (++transaction_count_ == 1) last_allowed_timestamp_ = timestamp + kMaxFileDuration;
     TL_RETURN_IF_ERROR(AddEvent(MakeGtidEvent({stream_.uuid(), ++position_.last_gtid_number,
                                                transaction_count_, GetCommitTime(timestamp)},
                                               events)));
-    for (const Event& event : events) TL_RETURN_IF_ERROR(AddEvent(event));
-    return OkStatus();
+    return events.visit_events([this](const Event& event) { return AddEvent(event); });
   }
 
   Status VisitProgress(const ResumePoint& point) override {

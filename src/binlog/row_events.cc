@@ -9,7 +9,7 @@ namespace twinleaf::binlog {
 namespace {
 
 // MySQL's default of binlog_row_event_max_size.
-constexpr size_t kMaxChunkSize = 8192;
+constexpr size_t kMaxEventImageSize = 8192;
 
 enum class MetadataField : uint8_t {
   kSignedness = 1,
@@ -65,6 +65,8 @@ TableEncoder::TableEncoder(catalog::TablePointer table, std::optional<uint32_t> 
   WritePackedString(parameters, writer);
   writer.WriteRaw(nullability);
   WriteOptionalMetadata(writer);
+  empty_insert_size_ = MakeRowsEvent(EventType::kWriteRows, "", false).GetSize();
+  empty_update_size_ = MakeRowsEvent(EventType::kUpdateRows, "", false).GetSize();
 }
 
 // Clients cache a table's columns by this id, so it changes with the definition.
@@ -172,54 +174,82 @@ Status RowEventBuilder::AddChange(const TableEncoder& table,
   } else if (new_image_.empty()) {
     AddImages(Phase::kDelete, table, old_image_);
   } else if (table.ChangesUniqueKey(old_row_, new_row_)) {
-    key_updates_[table.table().id].push_back({&table, old_image_, new_image_});
+    AddKeyUpdate(table);
   } else {
     AddImages(Phase::kUpdate, table, old_image_.append(new_image_));
   }
+  return SpillIfLarge();
+}
+
+Status RowEventBuilder::SpillIfLarge() {
+  if (spiller_ == nullptr || size_ - spilled_size_ <= spiller_->threshold()) return OkStatus();
+  spilled_size_ = size_;
+  for (auto& [key, group] : groups_) TL_RETURN_IF_ERROR(spiller_->SpillChunk(group.earlier_images));
   return OkStatus();
 }
 
 void RowEventBuilder::AddImages(Phase phase, const TableEncoder& table, std::string_view images) {
-  RowGroup& group = groups_[{phase, table.table().id}];
-  group.table = &table;
-  if (group.chunks.empty() || group.chunks.back().size() + images.size() > kMaxChunkSize) {
-    group.chunks.emplace_back();
-  }
-  group.chunks.back().append(images);
-}
-
-void RowEventBuilder::AddKeyUpdates() {
-  for (const auto& [table_id, updates] : std::exchange(key_updates_, {})) {
-    for (const auto& [table, old_image, new_image] : updates) {
-      if (updates.size() == 1) {
-        AddImages(Phase::kUpdate, *table, old_image + new_image);
-      } else {
-        AddImages(Phase::kDelete, *table, old_image);
-        AddImages(Phase::kInsert, *table, new_image);
-      }
-    }
-  }
-}
-
-std::vector<Event> RowEventBuilder::TakeEvents(uint64_t transaction_id) {
   constexpr EventType kTypesByPhase[] = {EventType::kDeleteRows, EventType::kUpdateRows,
                                          EventType::kWriteRows};
-  static const auto* begin_event = new Event(MakeQueryEvent("", "BEGIN"));
-  std::vector<Event> events;
-  if (std::exchange(size_, 0) == 0) return events;
-  AddKeyUpdates();
-  events.reserve(2 + 2 * groups_.size());
-  events.push_back(*begin_event);
-  for (auto& [key, group] : std::exchange(groups_, {})) {
-    events.push_back(group.table->table_map_event());
-    for (std::string& chunk : group.chunks) {
-      const std::string images = std::exchange(chunk, {});
-      events.push_back(group.table->MakeRowsEvent(kTypesByPhase[static_cast<size_t>(key.first)],
-                                                  images, &chunk == &group.chunks.back()));
+  RowGroup& group = groups_[{phase, table.table().id}];
+  if (group.table == nullptr) {
+    group.table = &table;
+    group.type = kTypesByPhase[static_cast<size_t>(phase)];
+    event_size_ += table.table_map_event().GetSize();
+  } else if (group.last_images.size() + images.size() > kMaxEventImageSize) {
+    ByteWriter(&group.earlier_images.last_chunk()).WriteString(group.last_images);
+    group.last_images.clear();
+  }
+  if (group.last_images.empty()) event_size_ += table.GetEmptyEventSize(group.type);
+  event_size_ += images.size();
+  group.last_images.append(images);
+}
+
+void RowEventBuilder::AddKeyUpdate(const TableEncoder& table) {
+  const auto [entry, is_first] = key_updates_.try_emplace(table.table().id);
+  if (is_first) {
+    entry->second = {&table, old_image_, new_image_};
+    return;
+  }
+  if (const std::optional<KeyUpdate> first = std::exchange(entry->second, std::nullopt)) {
+    AddImages(Phase::kDelete, table, first->old_image);
+    AddImages(Phase::kInsert, table, first->new_image);
+  }
+  AddImages(Phase::kDelete, table, old_image_);
+  AddImages(Phase::kInsert, table, new_image_);
+}
+
+Status RowEventBuilder::RowGroup::VisitEvents(EventVisitor visit) const {
+  TL_RETURN_IF_ERROR(visit(table->table_map_event()));
+  std::string storage;
+  for (size_t i = 0; i < earlier_images.GetChunkCount(); ++i) {
+    TL_ASSIGN_OR_RETURN(const std::string_view chunk, earlier_images.ReadChunk(i, &storage));
+    for (ByteReader reader(chunk); !reader.empty();) {
+      TL_RETURN_IF_ERROR(
+          visit(table->MakeRowsEvent(type, reader.ReadString(), /*ends_statement=*/false)));
     }
   }
-  events.push_back(MakeCommitEvent(transaction_id));
-  return events;
+  return visit(table->MakeRowsEvent(type, last_images, /*ends_statement=*/true));
+}
+
+Status RowEventBuilder::TakeEvents(uint64_t transaction_id,
+                                   absl::FunctionRef<Status(const TransactionEvents&)> consume) {
+  static const auto* begin_event = new Event(MakeQueryEvent("", "BEGIN"));
+  if (std::exchange(size_, 0) == 0) return OkStatus();
+  spilled_size_ = 0;
+  for (const auto& [table_id, update] : std::exchange(key_updates_, {})) {
+    if (update) AddImages(Phase::kUpdate, *update->table, update->old_image + update->new_image);
+  }
+  const auto groups = std::exchange(groups_, {});
+  const Event commit_event = MakeCommitEvent(transaction_id);
+  const auto visit_events = [&](EventVisitor visit) {
+    TL_RETURN_IF_ERROR(visit(*begin_event));
+    for (const auto& [key, group] : groups) TL_RETURN_IF_ERROR(group.VisitEvents(visit));
+    return visit(commit_event);
+  };
+  const uint64_t size =
+      begin_event->GetSize() + std::exchange(event_size_, 0) + commit_event.GetSize();
+  return consume({.size = size, .visit_events = visit_events});
 }
 
 }  // namespace twinleaf::binlog

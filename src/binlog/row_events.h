@@ -13,6 +13,7 @@
 #include "binlog/event.h"
 #include "catalog/table.h"
 #include "execution/table_codec.h"
+#include "spill/chunk_buffer.h"
 
 namespace twinleaf::binlog {
 
@@ -28,6 +29,10 @@ class TableEncoder {
   // Returns whether the rows differ in a column of a unique index.
   bool ChangesUniqueKey(RowView old_row, RowView new_row) const;
   Event MakeRowsEvent(EventType type, std::string_view images, bool ends_statement) const;
+  // Returns the size of such an event without images.
+  size_t GetEmptyEventSize(EventType type) const {
+    return type == EventType::kUpdateRows ? empty_update_size_ : empty_insert_size_;
+  }
 
   const catalog::Table& table() const { return *table_; }
   const Event& table_map_event() const { return table_map_event_; }
@@ -42,19 +47,25 @@ class TableEncoder {
   std::vector<uint32_t> visible_positions_;
   std::vector<uint32_t> unique_key_positions_;
   Event table_map_event_{EventType::kTableMap};
+  size_t empty_insert_size_ = 0;
+  size_t empty_update_size_ = 0;
 };
 
 // Collects the net changes of one transaction, and orders them so that a replica can apply one
 // after the other without a transient duplicate key: deletions, updates, insertions.
 class RowEventBuilder {
  public:
+  // With a `spiller`, the images beyond its threshold are kept in files.
+  explicit RowEventBuilder(spill::ChunkSpiller* spiller = nullptr) : spiller_(spiller) {}
+
   // An empty argument is an absent row. A change of only hidden columns is omitted. `table` must
   // stay valid until TakeEvents().
   Status AddChange(const TableEncoder& table, std::optional<std::string_view> old_row,
                    std::optional<std::string_view> new_row);
 
-  // Returns the events from BEGIN to the commit, or none if no row has changed.
-  std::vector<Event> TakeEvents(uint64_t transaction_id);
+  // Passes the events from BEGIN to the commit to `consume`, unless no row has changed.
+  Status TakeEvents(uint64_t transaction_id,
+                    absl::FunctionRef<Status(const TransactionEvents&)> consume);
 
   // The bytes of the collected images.
   size_t size() const { return size_; }
@@ -62,8 +73,12 @@ class RowEventBuilder {
  private:
   enum class Phase : uint8_t { kDelete, kUpdate, kInsert };
   struct RowGroup {
+    Status VisitEvents(EventVisitor visit) const;
+
     const TableEncoder* table = nullptr;
-    std::vector<std::string> chunks;  // The images of one event each.
+    EventType type{};
+    spill::ChunkBuffer earlier_images;  // One string for each event but the last.
+    std::string last_images;
   };
   struct KeyUpdate {
     const TableEncoder* table = nullptr;
@@ -72,12 +87,17 @@ class RowEventBuilder {
   };
 
   void AddImages(Phase phase, const TableEncoder& table, std::string_view images);
-  void AddKeyUpdates();
+  void AddKeyUpdate(const TableEncoder& table);
+  Status SpillIfLarge();
 
+  spill::ChunkSpiller* const spiller_;
   std::map<std::pair<Phase, TableId>, RowGroup> groups_;
-  // The updates that change a unique key. Those of one table can exchange their keys.
-  std::map<TableId, std::vector<KeyUpdate>> key_updates_;
+  // The only update of a table that changes a unique key. Several can exchange their keys, so they
+  // become deletions and insertions, and the entry is then empty.
+  std::map<TableId, std::optional<KeyUpdate>> key_updates_;
   size_t size_ = 0;
+  size_t spilled_size_ = 0;  // The value of `size_` at the last spill.
+  uint64_t event_size_ = 0;  // Of the events of `groups_`.
   Row old_row_;
   Row new_row_;
   std::string old_image_;

@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/errors.h"
+#include "base/node_memory.h"
 #include "ddl/parallel.h"
 #include "io/fiber.h"
 #include "topology/change_log_state.h"
@@ -61,6 +63,12 @@ std::optional<uint64_t> Stream::ParseFileName(std::string_view name) const {
 uint32_t Stream::GetServerId() const {
   constexpr uint32_t kMinServerId = 1U << 30;
   return kMinServerId + state_.id() % (kMinServerId / 2) + index_;
+}
+
+spill::ChunkSpiller ReaderContext::CreateSpiller() const {
+  constexpr size_t kMinSpillThreshold = size_t{4} << 20;
+  constexpr size_t kBudgetDivisor = 64;
+  return {&resources.environment, std::max(kMinSpillThreshold, GetMemoryBudget() / kBudgetDivisor)};
 }
 
 Status ReaderContext::RunWithRetries(absl::FunctionRef<Status()> attempt) const {

@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "ddl/context.h"
+#include "spill/chunk_buffer.h"
 #include "topology/change_log.pb.h"
 #include "transaction/protocol/timestamp.h"
 
@@ -57,6 +58,8 @@ struct ReaderContext {
   MonotonicTime GetTime() const { return resources.environment.clock->GetMonotonicTime(); }
   // Repeats `attempt` while it fails because a partition is unavailable.
   Status RunWithRetries(absl::FunctionRef<Status()> attempt) const;
+  // Returns the spiller for one stage of a reader.
+  spill::ChunkSpiller CreateSpiller() const;
 
   const ddl::Resources& resources;
   LeafClient& leaves;

@@ -40,22 +40,52 @@ StoredRow GetValue(const Mutation& mutation) {
   return mutation.kind == Mutation::Kind::kPut ? StoredRow(mutation.value) : std::nullopt;
 }
 
+// Follows the before-images of one change along the keys of its rows.
+class BeforeImageReader {
+ public:
+  explicit BeforeImageReader(const spill::ChunkBuffer* chunks) : chunks_(chunks) {}
+
+  // Sets `entry.old_value` if the next image has its key. It is valid until the next call.
+  Status SetOldValue(EntryChange& entry) {
+    while (image_index_ == images_.size() && chunk_index_ < chunks_->GetChunkCount()) {
+      TL_ASSIGN_OR_RETURN(const std::string_view chunk,
+                          chunks_->ReadChunk(chunk_index_++, &storage_));
+      images_.clear();
+      image_index_ = 0;
+      storage::VisitMutations(chunk, [this](const Mutation& image) { images_.push_back(image); });
+    }
+    if (image_index_ < images_.size() && images_[image_index_].key == entry.key) {
+      entry.old_value.emplace(GetValue(images_[image_index_++]));
+    }
+    return OkStatus();
+  }
+
+ private:
+  const spill::ChunkBuffer* chunks_;
+  size_t chunk_index_ = 0;
+  std::string storage_;
+  absl::InlinedVector<Mutation, 8> images_;  // Of the chunk before `chunk_index_`.
+  size_t image_index_ = 0;
+};
+
 Status VisitEntries(const MergedChange& commit,
                     absl::FunctionRef<Status(const EntryChange&)> visit) {
-  Status status;
+  std::string chunk_storage;
   for (const PartitionChange& change : commit.partitions) {
-    absl::InlinedVector<Mutation, 8> images;
-    storage::VisitMutations(change.before_images,
-                            [&](const Mutation& image) { images.push_back(image); });
-    const Mutation* image = images.begin();
-    storage::VisitMutations(change.rows, [&](const Mutation& mutation) {
-      EntryChange entry{change.partition, mutation.key, GetValue(mutation)};
-      if (image != images.end() && image->key == mutation.key)
-        entry.old_value.emplace(GetValue(*image++));
-      if (status.ok()) status = visit(entry);
-    });
+    BeforeImageReader images(&change.batches.before_images);
+    for (size_t i = 0; i < change.batches.rows.GetChunkCount(); ++i) {
+      TL_ASSIGN_OR_RETURN(const std::string_view chunk,
+                          change.batches.rows.ReadChunk(i, &chunk_storage));
+      Status status;
+      storage::VisitMutations(chunk, [&](const Mutation& mutation) {
+        EntryChange entry{change.partition, mutation.key, GetValue(mutation)};
+        if (status.ok()) status = images.SetOldValue(entry);
+        if (status.ok()) status = visit(entry);
+      });
+      TL_RETURN_IF_ERROR(status);
+    }
   }
-  return status;
+  return OkStatus();
 }
 
 class SingleEntryCursor final : public Cursor {
@@ -142,8 +172,14 @@ class TransactionReader {
     return load_id ? EmitLoad(*load_id) : OkStatus();
   }
 
+  // Lets other fibers run in the middle of a large transaction.
+  Status CountStep() {
+    constexpr uint32_t kStepsPerInterruptCheck = 64;
+    return ++step_count_ % kStepsPerInterruptCheck == 0 ? context_.check_interrupt() : OkStatus();
+  }
+
   Status AddRow(TableSet& tables, const EntryChange& entry) {
-    constexpr uint32_t kRowsPerInterruptCheck = 256;
+    TL_RETURN_IF_ERROR(CountStep());
     const TableEncoder* encoder = tables.FindEncoder(entry.partition, entry.key);
     if (encoder == nullptr) return OkStatus();
     if (!entry.old_value) {
@@ -151,14 +187,27 @@ class TransactionReader {
                        "The log of partition {} lacks the old value of a row of table '{}'",
                        entry.partition, encoder->table().name);
     }
-    if (++row_count_ % kRowsPerInterruptCheck == 0) TL_RETURN_IF_ERROR(context_.check_interrupt());
     return rows_.AddChange(*encoder, *entry.old_value, entry.new_value);
   }
 
-  Status EmitRows() { return EmitTransaction(rows_.TakeEvents(timestamp_)); }
+  Status EmitRows() {
+    return rows_.TakeEvents(timestamp_, [this](const TransactionEvents& events) {
+      const auto visit_events = [&](EventVisitor visit) {
+        return events.visit_events([&](const Event& event) {
+          TL_RETURN_IF_ERROR(CountStep());
+          return visit(event);
+        });
+      };
+      return EmitTransaction({.size = events.size, .visit_events = visit_events});
+    });
+  }
 
-  Status EmitTransaction(const std::vector<Event>& events) {
-    if (events.empty()) return OkStatus();
+  Status EmitStatement(const Event& event) {
+    const auto visit_events = [&](EventVisitor visit) { return visit(event); };
+    return EmitTransaction({/*is_statement=*/true, event.GetSize(), visit_events});
+  }
+
+  Status EmitTransaction(const TransactionEvents& events) {
     const ResumePoint start = point_;
     ++point_.transaction_count;
     if (skipped_transaction_count_ == 0)
@@ -175,7 +224,7 @@ class TransactionReader {
     if (schema_.catalog() == old_catalog) return OkStatus();
     IndexTables();
     for (const auto& [database, text] : DescribeSchemaChange(*old_catalog, *schema_.catalog())) {
-      TL_RETURN_IF_ERROR(EmitTransaction({MakeQueryEvent(database, text)}));
+      TL_RETURN_IF_ERROR(EmitStatement(MakeQueryEvent(database, text)));
     }
     TL_RETURN_IF_ERROR(EmitNumberedRows(*old_catalog));
     // RESTORE fills its tables before it publishes them.
@@ -278,11 +327,12 @@ class TransactionReader {
   TransactionVisitor& visitor_;
   SchemaHistory schema_;
   TableSet tables_;
-  RowEventBuilder rows_;
+  spill::ChunkSpiller spiller_ = context_.CreateSpiller();
+  RowEventBuilder rows_{&spiller_};
   Timestamp timestamp_ = 0;                 // Of the current commit.
   ResumePoint point_;                       // Before the next transaction of that commit.
   uint64_t skipped_transaction_count_ = 0;  // Those that remain to be skipped.
-  uint32_t row_count_ = 0;
+  uint32_t step_count_ = 0;
 };
 
 }  // namespace

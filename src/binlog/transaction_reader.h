@@ -1,8 +1,6 @@
 #ifndef TWINLEAF_BINLOG_TRANSACTION_READER_H_
 #define TWINLEAF_BINLOG_TRANSACTION_READER_H_
 
-#include <vector>
-
 #include "binlog/event.h"
 #include "binlog/file_index.h"
 #include "binlog/stream.h"
@@ -13,9 +11,9 @@ class TransactionVisitor {
  public:
   virtual ~TransactionVisitor() = default;
 
-  // `events` lack the GTID event. `start` is the point just before the transaction.
+  // `start` is the point just before the transaction.
   virtual Status VisitTransaction(Timestamp timestamp, const ResumePoint& start,
-                                  const std::vector<Event>& events) = 0;
+                                  const TransactionEvents& events) = 0;
   // All transactions before `point` have been visited.
   virtual Status VisitProgress(const ResumePoint& point) = 0;
 };

@@ -110,7 +110,7 @@ class ReplicatedLog {
   }
 
   // Like CreateReader(), but `partitions` need no copy here: the reader also returns the retained
-  // records of the copies that this boot has discarded.
+  // records of discarded copies.
   virtual std::shared_ptr<storage::CommittedLogReader> CreateHistoryReader(
       std::span<const PartitionId> /*partitions*/, WallTime /*start_time*/) {
     return nullptr;

@@ -16,7 +16,7 @@ void CheckGtidSet(const StatusOr<GtidSet>& set) {
   TL_CHECK(GtidSet::Parse(set->Format()) == set && GtidSet::Decode(set->Encode()) == set);
 }
 
-std::vector<Event> MakeTransaction() {
+std::vector<Event> MakeTransaction(std::string_view uuid) {
   const auto table = std::make_shared<catalog::Table>();
   for (const DataType& type : {DataType::BigInt(), DataType::Numeric(12, 2), DataType::Varchar(9),
                                DataType::Temporal(TypeId::kTime, 3), DataType::Json()}) {
@@ -30,7 +30,16 @@ std::vector<Event> MakeTransaction() {
   const binlog::TableEncoder encoder(table);
   binlog::RowEventBuilder builder;
   TL_CHECK(builder.AddChange(encoder, std::nullopt, stored_row).ok());
-  return builder.TakeEvents(1);
+  std::vector<Event> events;
+  const Status status = builder.TakeEvents(1, [&](const binlog::TransactionEvents& transaction) {
+    events.push_back(binlog::MakeGtidEvent({uuid, 1, 1}, transaction));
+    return transaction.visit_events([&](const Event& event) {
+      events.push_back(event);
+      return OkStatus();
+    });
+  });
+  TL_CHECK(status.ok());
+  return events;
 }
 
 }  // namespace
@@ -54,10 +63,8 @@ void FuzzBinaryLogInput(std::string_view input) {
 
 std::vector<std::string> MakeBinaryLogSeeds() {
   const std::string uuid(kUuidSize, 'u');
-  std::vector<Event> events = MakeTransaction();
-  events.insert(events.begin(), binlog::MakeGtidEvent({uuid, 1, 1}, events));
   std::string seed;
-  for (const Event& event : events) {
+  for (const Event& event : MakeTransaction(uuid)) {
     std::string bytes;
     ByteWriter writer(&bytes);
     binlog::WriteEvent({.has_checksum = false}, event, writer);

@@ -45,7 +45,7 @@ bool CommittedLogReader::ReadNextRecords(Visitor visit) {
 
 bool CommittedLogReader::HasReachedEnd(PartitionId partition) const {
   const Cursor& cursor = cursors_.at(partition);
-  return cursor.visited_lsn == cursor.end_lsn;
+  return cursor.visited_position.lsn == cursor.end_lsn;
 }
 
 void CommittedLogReader::AddChunk(const LogChunk& chunk, Visitor visit) {
@@ -69,8 +69,8 @@ void CommittedLogReader::AddChunk(const LogChunk& chunk, Visitor visit) {
 
 void CommittedLogReader::VisitCommittedTails(Visitor visit) {
   for (auto& [partition, cursor] : cursors_) {
-    if (log_->CountLaterDiscards(partition, cursor.last_address) !=
-        log_->CountLaterDiscards(partition, cursor.copy_start)) {
+    const auto discard_count = log_->CountLaterDiscards(partition, cursor.last_address);
+    if (!discard_count || discard_count != log_->CountLaterDiscards(partition, cursor.copy_start)) {
       continue;
     }
     VisitTail(partition, cursor.end_lsn, cursor, visit);
@@ -85,11 +85,16 @@ void CommittedLogReader::AddRecord(const LogRecord& record, RecordAddress addres
   const RecordAddress last_address = std::exchange(cursor.last_address, address);
   if (discard_count != log_->CountLaterDiscards(record.partition, last_address)) tail.clear();
   if (!discard_count || (*discard_count != 0 && !includes_discarded_copies_)) return tail.clear();
+  // After a forced recovery, a later epoch reuses the LSNs that a discarded copy had committed.
+  if (lsn <= cursor.visited_position.lsn && record.position.epoch > cursor.visited_position.epoch) {
+    cursor.visited_position = {};
+  }
   while (!tail.empty() && tail.back().position.lsn >= lsn) tail.pop_back();
   if (!tail.empty() && tail.back().position.lsn + 1 != lsn) tail.clear();
   const Lsn end_lsn = reads_beyond_end_lsns_ ? record.committed_lsn : cursor.end_lsn;
   VisitTail(record.partition, std::min(record.committed_lsn, end_lsn), cursor, visit);
-  if (lsn > cursor.visited_lsn) tail.push_back({record.position, std::string(record.batch)});
+  if (lsn > cursor.visited_position.lsn)
+    tail.push_back({record.position, std::string(record.batch)});
 }
 
 void CommittedLogReader::VisitTail(PartitionId partition, Lsn committed_lsn, Cursor& cursor,
@@ -97,7 +102,7 @@ void CommittedLogReader::VisitTail(PartitionId partition, Lsn committed_lsn, Cur
   std::deque<TailRecord>& tail = cursor.tail;
   for (; !tail.empty() && tail.front().position.lsn <= committed_lsn; tail.pop_front()) {
     const auto& [position, batch] = tail.front();
-    const Lsn previous_lsn = std::exchange(cursor.visited_lsn, position.lsn);
+    const Lsn previous_lsn = std::exchange(cursor.visited_position, position).lsn;
     visit({partition, position, batch, /*follows_gap=*/previous_lsn + 1 != position.lsn});
   }
 }

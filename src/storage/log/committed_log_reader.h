@@ -34,8 +34,8 @@ class CommittedLogReader {
   CommittedLogReader(LogWriter* log, const std::map<PartitionId, Lsn>& end_lsns,
                      WallTime start_time);
 
-  // Call these three before the first read. The first also reads the records of copies that this
-  // boot has discarded. The second returns every record that a later one shows to be committed.
+  // Call these three before the first read. The first also reads the records of discarded
+  // copies. The second returns every record that a later one shows to be committed.
   void IncludeDiscardedCopies() { includes_discarded_copies_ = true; }
   void ReadBeyondEndLsns() { reads_beyond_end_lsns_ = true; }
   void SkipSegmentsBefore(WallTime start_time);
@@ -59,7 +59,7 @@ class CommittedLogReader {
   struct Cursor {
     Lsn end_lsn = 0;
     RecordAddress copy_start;  // Of the copy that has committed `end_lsn`.
-    Lsn visited_lsn = 0;
+    LogPosition visited_position;
     RecordAddress last_address;  // Of the last record of `tail`.
     // Consecutive records that a later one can still replace.
     std::deque<TailRecord> tail;

@@ -22,12 +22,9 @@ constexpr uint64_t kZeroPieceSize = uint64_t{1} << 20;
 
 StatusOr<LogManifest> LogDirectory::ReadManifest() const {
   const std::string path = path_ + "/manifest";
-  StatusOr<std::string> bytes = io::ReadCheckedFile(*disk_, path, kUntypedLogFormatVersion);
-  if (HasErrorCode(bytes.status(), errors::kUnsupported)) {
-    bytes = io::ReadCheckedFile(*disk_, path, kLogFormatVersion);
-  }
-  TL_RETURN_IF_ERROR(bytes.status());
-  ByteReader reader(*bytes);
+  TL_ASSIGN_OR_RETURN(const std::string bytes, io::ReadCheckedFile(*disk_, path, kLogFormatVersion,
+                                                                   kUntypedLogFormatVersion));
+  ByteReader reader(bytes);
   LogManifest manifest{reader.ReadFixed<uint64_t>(), reader.ReadVarint(), reader.ReadVarint()};
   manifest.boots_since_loss.resize(reader.ReadCount());
   for (BootId& boot_id : manifest.boots_since_loss) boot_id = reader.ReadFixed<BootId>();
@@ -37,6 +34,11 @@ StatusOr<LogManifest> LogDirectory::ReadManifest() const {
                                       reader.ReadVarint()};
   }
   // A manifest of format 1 ends here.
+  for (auto& [partition, tombstone] : manifest.tombstones) {
+    tombstone.earlier_starts.resize(reader.empty() ? 0 : reader.ReadCount());
+    for (RecordAddress& start : tombstone.earlier_starts)
+      start = {reader.ReadVarint(), reader.ReadVarint()};
+  }
   while (reader.ok() && !reader.empty()) {
     manifest.retained_segments.push_back({reader.ReadVarint(), reader.ReadVarint(),
                                           reader.ReadVarint(), reader.ReadVarint(),
@@ -60,6 +62,13 @@ Status LogDirectory::WriteManifest(const LogManifest& manifest) const {
     writer.WriteVarint(tombstone.start.frame);
     writer.WriteVarint(tombstone.start.offset);
     writer.WriteVarint(tombstone.epoch);
+  }
+  for (const auto& [partition, tombstone] : manifest.tombstones) {
+    writer.WriteVarint(tombstone.earlier_starts.size());
+    for (const RecordAddress& start : tombstone.earlier_starts) {
+      writer.WriteVarint(start.frame);
+      writer.WriteVarint(start.offset);
+    }
   }
   for (const SegmentInfo& segment : manifest.retained_segments) {
     writer.WriteVarint(segment.number);

@@ -27,6 +27,8 @@ struct Tombstone {
   // The partition's records before this address are void.
   RecordAddress start;
   Epoch epoch = 0;
+  // The starts of the discarded copies whose records may still be retained, in order.
+  std::vector<RecordAddress> earlier_starts;
 };
 
 struct SegmentInfo {

@@ -38,6 +38,8 @@ class Recovery {
     }
     for (auto& [partition, tombstone] : log_.manifest.tombstones) {
       tombstone.start = std::min(tombstone.start, RecordAddress{log_.next_frame, 0});
+      for (RecordAddress& start : tombstone.earlier_starts)
+        start = std::min(start, tombstone.start);
     }
     TL_RETURN_IF_ERROR(directory_.WriteManifest(log_.manifest));
     AddRetainedSegments(numbers);

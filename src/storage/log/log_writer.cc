@@ -177,9 +177,13 @@ void LogWriter::PrepareNextSegment() {
 }
 
 void LogWriter::DiscardPartition(PartitionId partition, Epoch epoch, Task callback) {
-  discarded_copy_starts_[partition].push_back(GetFirstValidAddress(partition));
-  manifest_.tombstones[partition] = {{open_frame_, buffer_.size() - kFrameHeaderSize},
-                                     std::max(epoch, GetDiscardEpoch(partition))};
+  Tombstone& tombstone = manifest_.tombstones[partition];
+  std::vector<RecordAddress>& starts = tombstone.earlier_starts;
+  starts.push_back(
+      std::exchange(tombstone.start, {open_frame_, buffer_.size() - kFrameHeaderSize}));
+  while (starts.size() > 1 && starts[1].frame < segments_.front().first_frame)
+    starts.erase(starts.begin());
+  tombstone.epoch = std::max(epoch, tombstone.epoch);
   SaveManifest(std::move(callback));
 }
 
@@ -196,9 +200,9 @@ RecordAddress LogWriter::GetFirstValidAddress(PartitionId partition) const {
 std::optional<size_t> LogWriter::CountLaterDiscards(PartitionId partition,
                                                     RecordAddress address) const {
   if (address >= GetFirstValidAddress(partition)) return 0;
-  const auto entry = discarded_copy_starts_.find(partition);
-  if (entry == discarded_copy_starts_.end() || address < entry->second.front()) return std::nullopt;
-  return entry->second.end() - std::ranges::upper_bound(entry->second, address) + 1;
+  const std::vector<RecordAddress>& starts = manifest_.tombstones.at(partition).earlier_starts;
+  if (starts.empty() || address < starts.front()) return std::nullopt;
+  return starts.end() - std::ranges::upper_bound(starts, address) + 1;
 }
 
 void LogWriter::Truncate(FrameNumber frame, uint64_t catch_up_size, Task callback) {

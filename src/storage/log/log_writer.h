@@ -95,7 +95,7 @@ class LogWriter {
   // Returns the address before which DiscardPartition() has made the records of `partition` void.
   RecordAddress GetFirstValidAddress(PartitionId partition) const;
   // Returns the number of calls of DiscardPartition() since the record at `address`, or nothing if
-  // that includes one of an earlier boot. Records with the same number belong to the same copy.
+  // the manifest lacks the start of its copy. Records with the same number belong to the same copy.
   std::optional<size_t> CountLaterDiscards(PartitionId partition, RecordAddress address) const;
 
   // Reads durable frames from `start`, which is a segment's start or a chunk's end. Fails if they
@@ -138,8 +138,6 @@ class LogWriter {
   Task durability_handler_;
 
   LogManifest manifest_;
-  // GetFirstValidAddress() before each DiscardPartition() of this boot.
-  std::map<PartitionId, std::vector<RecordAddress>> discarded_copy_starts_;
   std::vector<Task> manifest_callbacks_;  // They wait for the next write of the manifest.
   bool is_writing_manifest_ = false;
 

@@ -9,6 +9,11 @@
 
 namespace twinleaf::transaction {
 
+Status ChangedRows::Spill(spill::ChunkSpiller& spiller) {
+  TL_RETURN_IF_ERROR(spiller.SpillChunk(rows));
+  return spiller.SpillChunk(before_images);
+}
+
 StatusOr<std::optional<Record>> ChangeDecoder::AddRecord(std::string_view payload) {
   TL_ASSIGN_OR_RETURN(Record record, DecodeRecord(payload));
   switch (record.type) {
@@ -42,17 +47,35 @@ StatusOr<std::optional<Record>> ChangeDecoder::AddRecord(std::string_view payloa
                      "the commit at timestamp {} follows {} parts, expected {}", record.timestamp,
                      part_count, record.part_count);
   }
-  completed_parts_ = std::move(parts.mapped());
-  record.rows = completed_parts_.rows;
-  record.before_images = completed_parts_.before_images;
+  completed_rows_ = std::move(parts.mapped().batches);
+  record.rows = completed_rows_.rows.last_chunk();
+  record.before_images = completed_rows_.before_images.last_chunk();
   return record;
+}
+
+Status ChangeDecoder::SpillParts(spill::ChunkSpiller& spiller) {
+  for (auto& [id, parts] : incomplete_transactions_) {
+    TL_RETURN_IF_ERROR(parts.batches.Spill(spiller));
+  }
+  return OkStatus();
+}
+
+size_t ChangeDecoder::GetPartSize() const {
+  size_t size = 0;
+  for (const auto& [id, parts] : incomplete_transactions_) size += parts.batches.GetMemorySize();
+  return size;
+}
+
+ChangedRows ChangeDecoder::TakeRows(const Record& change) {
+  if (change.part_count != 0) return std::move(completed_rows_);
+  return {spill::ChunkBuffer(change.rows), spill::ChunkBuffer(change.before_images)};
 }
 
 Status ChangeDecoder::AddAppliedPart(const Record& record) {
   using storage::Mutation;
   AppliedParts& parts = incomplete_transactions_[record.transaction];
   if (record.part_index == 0) {
-    parts = {.before_images = std::move(parts.before_images),
+    parts = {.batches = {.before_images = std::move(parts.batches.before_images)},
              .last_image_key = std::move(parts.last_image_key)};
   }
   if (record.part_index != parts.part_count) {
@@ -65,14 +88,14 @@ Status ChangeDecoder::AddAppliedPart(const Record& record) {
     // A new primary that repeats a part finds the new values in the row store.
     if (image.key <= parts.last_image_key) return;
     parts.last_image_key = image.key;
-    storage::AppendMutation(image, &parts.before_images);
+    storage::AppendMutation(image, &parts.batches.before_images.last_chunk());
   });
+  std::string& rows = parts.batches.rows.last_chunk();
   storage::VisitMutations(record.rows, [&](const Mutation& mutation) {
     if (!storage::IsMetadataKey(mutation.key)) {
-      storage::AppendMutation(mutation, &parts.rows);
+      storage::AppendMutation(mutation, &rows);
     } else if (mutation.kind == Mutation::Kind::kMoveToRow) {
-      storage::AppendMutation({Mutation::Kind::kPut, mutation.value, parts.partial_value},
-                              &parts.rows);
+      storage::AppendMutation({Mutation::Kind::kPut, mutation.value, parts.partial_value}, &rows);
       parts.partial_value.clear();
     } else {
       parts.partial_value.append(mutation.value);

@@ -7,13 +7,25 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "spill/chunk_buffer.h"
 #include "transaction/log/record.h"
 
 namespace twinleaf::transaction {
 
+// Each chunk is a batch, which is read with storage::VisitMutations().
+struct ChangedRows {
+  size_t GetMemorySize() const {
+    return rows.last_chunk().size() + before_images.last_chunk().size();
+  }
+  Status Spill(spill::ChunkSpiller& spiller);
+
+  spill::ChunkBuffer rows;
+  spill::ChunkBuffer before_images;  // For a subsequence of the keys of `rows`.
+};
+
 // Turns consecutive committed records of one partition into its visible changes, in log order.
 // Sort them by (timestamp, transaction) for the commit order; that order is complete up to
-// closed_timestamp(). It performs no I/O.
+// closed_timestamp().
 class ChangeDecoder {
  public:
   // Reports the changes above `start_timestamp`. The first record must be the first of the log, or
@@ -22,11 +34,19 @@ class ChangeDecoder {
 
   // Returns the change that `payload` completes, if any: a record of type kCommit,
   // kCommitPrepared, kSchemaBarrier, kDeleteRanges or kIngest. That of a staged transaction has the
-  // rows of all its parts. Its views are valid as long as `payload`, and until the next call.
+  // rows of all its parts, unless they were spilled. Its views are valid as long as `payload`, and
+  // until the next call.
   //
   // Returns errors::kCorruption if `payload` is malformed or of type kUntyped, if a part is
   // missing, or if the change is at or below closed_timestamp().
   StatusOr<std::optional<Record>> AddRecord(std::string_view payload);
+
+  // Moves the parts of incomplete transactions out of memory.
+  Status SpillParts(spill::ChunkSpiller& spiller);
+  // Returns the memory size of those parts.
+  size_t GetPartSize() const;
+  // Returns all rows of `change`, the last result of AddRecord(), whose views become invalid.
+  ChangedRows TakeRows(const Record& change);
 
   // The highest timestamp of a close record so far, or zero.
   Timestamp closed_timestamp() const { return closed_timestamp_; }
@@ -35,8 +55,7 @@ class ChangeDecoder {
   // The kAppliedPart records of one transaction so far.
   struct AppliedParts {
     uint64_t part_count = 0;
-    std::string rows;
-    std::string before_images;
+    ChangedRows batches;
     std::string last_image_key;
     std::string partial_value;  // Of a row that spans several parts.
   };
@@ -46,7 +65,7 @@ class ChangeDecoder {
   const Timestamp start_timestamp_;
   Timestamp closed_timestamp_ = 0;
   std::map<TransactionId, AppliedParts> incomplete_transactions_;
-  AppliedParts completed_parts_;  // Holds the rows of the last result.
+  ChangedRows completed_rows_;  // Of the last result, if it is staged.
 };
 
 }  // namespace twinleaf::transaction

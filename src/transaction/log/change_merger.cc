@@ -14,13 +14,13 @@ using storage::Mutation;
 
 size_t ChangeMerger::BufferedChange::EstimateSize() const {
   constexpr size_t kTypicalCounterSize = 1024;
-  return sizeof(*this) + sizeof(Order) + change.rows.size() + change.before_images.size() +
+  return sizeof(*this) + sizeof(Order) + change.batches.GetMemorySize() +
          counters.size() * kTypicalCounterSize;
 }
 
 ChangeMerger::ChangeMerger(std::span<const PartitionId> partitions, Timestamp start_timestamp,
-                           access::FieldCodec field_codec)
-    : start_timestamp_(start_timestamp), field_codec_(field_codec) {
+                           access::FieldCodec field_codec, spill::ChunkSpiller* spiller)
+    : start_timestamp_(start_timestamp), field_codec_(field_codec), spiller_(spiller) {
   TL_CHECK(!partitions.empty());
   for (const PartitionId id : partitions) {
     logs_.emplace(id, PartitionLog{ChangeDecoder(start_timestamp)});
@@ -32,10 +32,19 @@ Timestamp ChangeMerger::GetClosedTimestamp(PartitionId partition) const {
   return std::max(start_timestamp_, logs_.at(partition).decoder.closed_timestamp());
 }
 
+StatusOr<std::optional<Record>> ChangeMerger::DecodeChange(ChangeDecoder& decoder,
+                                                           std::string_view payload) {
+  const size_t old_part_size = decoder.GetPartSize();
+  StatusOr<std::optional<Record>> change = decoder.AddRecord(payload);
+  if (ShouldSpill()) TL_RETURN_IF_ERROR(decoder.SpillParts(*spiller_));
+  buffered_size_ = buffered_size_ - old_part_size + decoder.GetPartSize();
+  return change;
+}
+
 Status ChangeMerger::AddRecord(PartitionId partition, std::string_view payload) {
   ChangeDecoder& decoder = logs_.at(partition).decoder;
   const Timestamp old_closed_timestamp = std::max(start_timestamp_, decoder.closed_timestamp());
-  TL_ASSIGN_OR_RETURN(const std::optional<Record> record, decoder.AddRecord(payload));
+  TL_ASSIGN_OR_RETURN(const std::optional<Record> record, DecodeChange(decoder, payload));
   if (record) return AddChange(partition, *record);
   if (decoder.closed_timestamp() < start_timestamp_) {
     return AddEarlierIncrements(partition, payload);
@@ -102,13 +111,18 @@ Status ChangeMerger::AddChange(PartitionId partition, const Record& record) {
                      "partition {} has logged the change at timestamp {} twice", partition,
                      record.timestamp);
   }
-  buffered = std::make_unique<BufferedChange>(BufferedChange{
-      ProvesCommit(record.type) ? RecordType::kCommit : record.type,
-      {partition, record.tables, std::string(record.rows), std::string(record.before_images)},
-      DecodeCounters(record, order)});
+  buffered = std::make_unique<BufferedChange>(
+      BufferedChange{ProvesCommit(record.type) ? RecordType::kCommit : record.type,
+                     {partition, record.tables, logs_.at(partition).decoder.TakeRows(record)},
+                     DecodeCounters(record, order)});
   for (CounterChange& counter : buffered->counters) {
     std::deque<CounterChange*>& queue = logs_.at(partition).counters[counter.key];
     queue.insert(queue.begin() + ReorderCounter(queue, counter), &counter);
+  }
+  // The addresses of smaller batches in a file would save little memory.
+  constexpr size_t kMinSpilledSize = 512;
+  if (ShouldSpill() && buffered->change.batches.GetMemorySize() >= kMinSpilledSize) {
+    TL_RETURN_IF_ERROR(buffered->change.batches.Spill(*spiller_));
   }
   buffered_size_ += buffered->EstimateSize();
   max_change_timestamp_ = std::max(max_change_timestamp_, record.timestamp);
@@ -123,10 +137,11 @@ PartitionChange ChangeMerger::ReleaseChange(BufferedChange& buffered) {
     const auto queue = queues.find(counter.key);
     queue->second.pop_front();
     if (queue->second.empty()) queues.erase(queue);
-    AppendMutation(Mutation{Mutation::Kind::kPut, counter.key, counter.value}, &change.rows);
+    AppendMutation(Mutation{Mutation::Kind::kPut, counter.key, counter.value},
+                   &change.batches.rows.last_chunk());
     AddAmounts(counter, -1, &counter.value);
     AppendMutation(Mutation{Mutation::Kind::kPut, counter.key, counter.value},
-                   &change.before_images);
+                   &change.batches.before_images.last_chunk());
   }
   return std::move(change);
 }

@@ -22,14 +22,13 @@
 
 namespace twinleaf::transaction {
 
-// What one change does in one partition. The batches are read with storage::VisitMutations().
+// What one change does in one partition.
 struct PartitionChange {
   PartitionId partition = 0;
   decltype(Record::tables) tables;
-  // A commit has one mutation for each key. Counter rows have their values in commit order.
-  std::string rows;
-  // For a subsequence of the keys of `rows`, which includes all counter rows.
-  std::string before_images;
+  // A commit has one mutation for each key. Counter rows have their values in commit order, and
+  // always have before-images.
+  ChangedRows batches;
 };
 
 struct MergedChange {
@@ -41,12 +40,13 @@ struct MergedChange {
 };
 
 // Merges the logs of several partitions into whole transactions in commit order. Its output does
-// not depend on how the calls for different partitions interleave. It performs no I/O.
+// not depend on how the calls for different partitions interleave.
 class ChangeMerger {
  public:
-  // Yields the changes above `start_timestamp`. Each log starts as ChangeDecoder requires.
+  // Yields the changes above `start_timestamp`. Each log starts as ChangeDecoder requires. With a
+  // `spiller`, AddRecord() keeps the rows beyond its threshold in files, and can suspend the fiber.
   ChangeMerger(std::span<const PartitionId> partitions, Timestamp start_timestamp,
-               access::FieldCodec field_codec);
+               access::FieldCodec field_codec, spill::ChunkSpiller* spiller = nullptr);
 
   // Adds the next committed record of `partition`. Fails as ChangeDecoder::AddRecord() does.
   Status AddRecord(PartitionId partition, std::string_view payload);
@@ -59,7 +59,7 @@ class ChangeMerger {
   Timestamp GetClosedTimestamp(PartitionId partition) const;
   // The highest timestamp of a change so far, or zero.
   Timestamp max_change_timestamp() const { return max_change_timestamp_; }
-  // The approximate memory of the changes that have not been taken.
+  // The approximate memory of the changes that have not been taken, including incomplete ones.
   size_t buffered_size() const { return buffered_size_; }
 
  private:
@@ -93,11 +93,14 @@ class ChangeMerger {
   size_t ReorderCounter(const std::deque<CounterChange*>& queue, CounterChange& counter) const;
   // Applies the increments of a commit that is not above the start timestamp.
   Status AddEarlierIncrements(PartitionId partition, std::string_view payload);
+  bool ShouldSpill() const { return spiller_ != nullptr && buffered_size_ > spiller_->threshold(); }
+  StatusOr<std::optional<Record>> DecodeChange(ChangeDecoder& decoder, std::string_view payload);
   Status AddChange(PartitionId partition, const Record& record);
   PartitionChange ReleaseChange(BufferedChange& buffered);
 
   const Timestamp start_timestamp_;
   const access::FieldCodec field_codec_;
+  spill::ChunkSpiller* const spiller_;
   std::map<PartitionId, PartitionLog> logs_;
   std::multiset<Timestamp> closed_timestamps_;  // One for each partition.
   absl::btree_map<Order, std::unique_ptr<BufferedChange>> changes_;

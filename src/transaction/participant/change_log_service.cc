@@ -43,9 +43,10 @@ class ChangeLogService::LogCursor {
   LogCursor(ShardState& shard, const ChangeLogRequest& request)
       : log_(shard.log), start_timestamp_(request.start_timestamp()) {
     for (const ChangeLogRequest::Partition& entry : request.partitions()) {
-      ChangeLogReply::Partition& page = partitions_[partition_ids_.emplace_back(entry.id())].page;
-      page.set_id(entry.id());
-      page.set_next_lsn(entry.next_lsn());
+      PartitionState& partition = partitions_[partition_ids_.emplace_back(entry.id())];
+      partition.min_epoch = entry.min_epoch();
+      partition.page.set_id(entry.id());
+      partition.page.set_next_lsn(entry.next_lsn());
     }
     const Timestamp now = shard.clock.CreateTimestamp();
     const Duration age = SubtractTimestamps(now, std::min(now, request.seek_timestamp()));
@@ -75,6 +76,7 @@ class ChangeLogService::LogCursor {
  private:
   struct PartitionState {
     ChangeLogReply::Partition page;
+    Epoch min_epoch = 0;
     bool has_changed = false;
   };
 
@@ -82,16 +84,18 @@ class ChangeLogService::LogCursor {
     PartitionState& partition = partitions_.at(stored.partition);
     ChangeLogReply::Partition& page = partition.page;
     const Lsn lsn = stored.position.lsn;
-    if (page.has_gap() || lsn < page.next_lsn()) return;
+    if (page.has_gap() || lsn < page.next_lsn() || stored.position.epoch < partition.min_epoch)
+      return;
     const StatusOr<Record> record = DecodeRecord(stored.batch);
     const bool is_typed = record.ok() && record->type != RecordType::kUntyped;
-    if (page.next_lsn() != 0) {
-      page.set_has_gap(!is_typed || lsn != page.next_lsn());
-    } else if (!is_typed || (lsn != 1 && record->ceiling == 0)) {
-      return;
-    } else {
+    if (!is_typed) {
+      if (page.next_lsn() == 0) return;
+      page.set_has_gap(true);
+    } else if (lsn != std::max<Lsn>(page.next_lsn(), 1)) {
       // The ceiling bounds the timestamps of all records that were skipped or are missing.
-      page.set_has_gap(lsn != 1 && record->ceiling > start_timestamp_);
+      const bool is_past_start = std::max(record->ceiling, record->timestamp) > start_timestamp_;
+      if (!is_past_start && record->ceiling == 0) return;
+      page.set_has_gap(is_past_start);
     }
     partition.has_changed = true;
     if (page.has_gap()) return;

@@ -9,6 +9,7 @@ from tests.cluster.binary_log.replica import (
     wait_for_replica,
 )
 from tests.cluster.harness import Marketplace, query, wait_until
+from tests.cluster.recovery.test_forced_recovery import wait_for_events
 
 
 def test_replica_follows_marketplace_through_failovers_and_a_rebalance(start_cluster, mysql):
@@ -42,3 +43,45 @@ def test_replica_follows_marketplace_through_failovers_and_a_rebalance(start_clu
         last_number = int(get_position(connection)[2].rsplit("-", 1)[1])
     text = read_log(cluster.mysql_ports[1], first_file, "--base64-output=DECODE-ROWS")
     assert list_gtid_numbers(text) == list(range(1, last_number + 1))
+
+
+def test_log_of_moved_partitions_survives_a_restart(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, spares=2, partitions=8)
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY)")
+        query(connection, "SET GLOBAL log_bin = ON")
+        first_file, _, _ = get_position(connection)
+        for row_id in range(50):
+            query(connection, f"INSERT INTO shop.t VALUES ({row_id})")
+        query(connection, "ADD LEAF 'leaf-2', 'leaf-3'")
+        query(connection, "REBALANCE PARTITIONS")
+    cluster.wait_until_redundant()
+    cluster.stop()
+    cluster.start()
+    assert list_gtid_numbers(read_log(cluster.mysql_ports[0], first_file)) == list(range(1, 51))
+
+
+def test_log_after_forced_recovery_ignores_the_lost_records_of_a_returned_leaf(start_cluster):
+    cluster = start_cluster(leaves=2, threads=1, partitions=2, witness_log_limit=0)
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY)")
+        cluster.kill_node("leaf-1")
+        wait_for_events(connection, "leaf_failed", 1)
+        cluster.wait_until_available()
+        for row_id in range(200):
+            query(connection, f"INSERT INTO shop.t VALUES ({row_id})")
+        cluster.kill_node("leaf-0")
+        wait_for_events(connection, "leaf_failed", 2)
+        cluster.start_node("leaf-1")
+        wait_for_events(connection, "service_refused", 1)
+        query(connection, "ATTACH LEAF 'leaf-1' FORCE")
+        cluster.start_node("leaf-0")
+        cluster.wait_until_redundant()
+        query(connection, "DETACH LEAF 'leaf-1'")
+        assert query(connection, "SELECT COUNT(*) FROM shop.t") == [(0,)]
+        query(connection, "SET GLOBAL log_bin = ON")
+        for row_id in range(400):
+            query(connection, f"INSERT INTO shop.t VALUES ({row_id})")
+        assert get_position(connection)[2].endswith(":1-400")

@@ -1,28 +1,47 @@
-"""The binary log of a transaction that is large for the aggregator's memory."""
+"""Transactions that are larger than the memory of an aggregator."""
 
-import pymysql
-
-from tests.cluster.binary_log.replica import get_position
+from tests.cluster.binary_log.replica import (
+    assert_equal_rows,
+    follow_cluster,
+    get_position,
+    wait_for_replica,
+)
 from tests.cluster.harness import query
-from tests.known_bugs import assert_known_bug_fixed, known_bug
-
-OUT_OF_MEMORY = 1041
 
 
-@known_bug("journal/bugs/open/binary-log-stops-at-large-transaction.md")
-def test_large_transaction_gets_a_position(start_cluster):
+def test_replica_gets_transactions_that_exceed_memory(start_cluster, mysql):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    with cluster.connect() as connection:
+        query(connection, "SET GLOBAL log_bin = ON")
+        query(connection, "CREATE DATABASE shop")
+        query(
+            connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, code INT UNIQUE, body MEDIUMTEXT)"
+        )
+        values = ",".join(f"({i}, {i})" for i in range(500))
+        query(connection, f"INSERT INTO shop.t (id, code) VALUES {values}")
+        follow_cluster(mysql, cluster, 0)
+        for statement in [
+            "UPDATE shop.t SET body = REPEAT(MD5(id), 3125)",
+            "UPDATE shop.t SET code = code + 1000 WHERE id % 4 = 0",
+            "DELETE FROM shop.t WHERE id % 10 <> 0",
+        ]:
+            old_number = int(get_position(connection)[2].rsplit("-", 1)[1])
+            query(connection, statement)
+            assert get_position(connection)[2].endswith(f"-{old_number + 1}")
+        wait_for_replica(mysql, connection)
+        assert_equal_rows(connection, mysql, "shop")
+
+
+def test_transaction_with_many_small_branches_gets_a_position(start_cluster):
+    cluster = start_cluster(
+        aggregators=1, leaves=2, threads=1, partitions=512, memory_limit="128MiB"
+    )
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE shop")
         query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, body MEDIUMTEXT)")
         query(
-            connection, "INSERT INTO shop.t (id) VALUES " + ",".join(f"({i})" for i in range(500))
+            connection, "INSERT INTO shop.t (id) VALUES " + ",".join(f"({i})" for i in range(5000))
         )
         query(connection, "SET GLOBAL log_bin = ON")
-        old_position = get_position(connection)
-        query(connection, "UPDATE shop.t SET body = REPEAT('x', 100000)")
-        try:
-            assert get_position(connection) != old_position
-        except pymysql.MySQLError as error:
-            assert_known_bug_fixed(error.args[0] != OUT_OF_MEMORY, str(error))
-            raise
+        query(connection, "UPDATE shop.t SET body = REPEAT('x', 10000)")
+        assert get_position(connection)[2].endswith(":1")

@@ -94,15 +94,18 @@ Status ApplyMergedChanges(std::span<const std::string> records, Timestamp start_
   for (const std::string& payload : records) {
     TL_RETURN_IF_ERROR(merger.AddRecord(0, payload));
     while (const std::optional<MergedChange> change = merger.TakeChange()) {
-      storage::VisitMutations(change->partitions[0].before_images, [&](const Mutation& image) {
-        const auto row = rows.find(std::string(image.key));
-        if (row == rows.end() ? image.kind != Mutation::Kind::kDelete
-                              : image.kind != Mutation::Kind::kPut || row->second != image.value) {
-          status = MakeError(errors::kInternal, "the change at {} has a wrong before-image of {}",
-                             change->timestamp, image.key);
-        }
-      });
-      ApplyRows(change->partitions[0].rows, rows);
+      storage::VisitMutations(
+          change->partitions[0].batches.before_images.last_chunk(), [&](const Mutation& image) {
+            const auto row = rows.find(std::string(image.key));
+            if (row == rows.end()
+                    ? image.kind != Mutation::Kind::kDelete
+                    : image.kind != Mutation::Kind::kPut || row->second != image.value) {
+              status =
+                  MakeError(errors::kInternal, "the change at {} has a wrong before-image of {}",
+                            change->timestamp, image.key);
+            }
+          });
+      ApplyRows(change->partitions[0].batches.rows.last_chunk(), rows);
     }
   }
   return status;

@@ -147,5 +147,25 @@ TEST_F(CommittedLogReaderTest, ExtendedReaderOmitsOnlyTheUncommittedTailOfADisca
   EXPECT_EQ(ReadRuns(reader), "1:1-4 gap 2:6-7 end");
 }
 
+TEST_F(CommittedLogReaderTest, ReadsDiscardedCopiesAfterARestart) {
+  WriteFrames(1, 5);
+  log->DiscardPartition(0, 2, [] {});
+  WriteFrame({2, 6}, 5);
+  WriteFrame({2, 7}, 6);
+  ASSERT_TRUE(Restart().ok());
+  CommittedLogReader reader(log.get(), {{0, 7}}, {});
+  reader.IncludeDiscardedCopies();
+  EXPECT_EQ(ReadRuns(reader), "1:1-4 gap 2:6-7 end");
+}
+
+TEST_F(CommittedLogReaderTest, LostRecordsOfADiscardedCopyDoNotHideTheirReplacements) {
+  WriteFrames(1, 6);
+  log->DiscardPartition(0, 2, [] {});
+  for (Lsn lsn = 3; lsn <= 7; ++lsn) WriteFrame({2, lsn}, lsn - 1);
+  CommittedLogReader reader(log.get(), {{0, 7}}, {});
+  reader.IncludeDiscardedCopies();
+  EXPECT_EQ(ReadRuns(reader), "1:1-5 gap 2:3-7 end");
+}
+
 }  // namespace
 }  // namespace twinleaf::storage
