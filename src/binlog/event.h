@@ -34,8 +34,15 @@ enum class EventType : uint8_t {
 enum class StatusVariable : uint8_t {
   kFlags = 0,
   kSqlMode = 1,
+  kAutoIncrement = 3,
   kCharacterSets = 4,
   kTimeZone = 5,
+  kCatalog = 6,
+  kTimeNameLocale = 7,
+  kDatabaseCollation = 8,
+  kInvoker = 11,
+  kUpdatedDatabases = 12,
+  kMicroseconds = 13,
   kExplicitDefaultsForTimestamp = 16,
   kDefaultUtf8mb4Collation = 18,
 };

@@ -1,5 +1,9 @@
 """The binary log has no gap and no repetition while nodes fail and partitions move."""
 
+import contextlib
+
+import pymysql
+
 from tests.cluster.binary_log.replica import (
     assert_equal_rows,
     follow_cluster,
@@ -57,8 +61,10 @@ def test_log_of_moved_partitions_survives_a_restart(start_cluster):
         query(connection, "ADD LEAF 'leaf-2', 'leaf-3'")
         query(connection, "REBALANCE PARTITIONS")
     cluster.wait_until_redundant()
-    cluster.stop()
-    cluster.start()
+    # The former leaves may discard their copies only after the first restart.
+    for _ in range(2):
+        cluster.stop()
+        cluster.start()
     assert list_gtid_numbers(read_log(cluster.mysql_ports[0], first_file)) == list(range(1, 51))
 
 
@@ -75,8 +81,14 @@ def test_log_after_forced_recovery_ignores_the_lost_records_of_a_returned_leaf(s
         cluster.kill_node("leaf-0")
         wait_for_events(connection, "leaf_failed", 2)
         cluster.start_node("leaf-1")
-        wait_for_events(connection, "service_refused", 1)
-        query(connection, "ATTACH LEAF 'leaf-1' FORCE")
+
+        def try_force() -> bool:
+            with contextlib.suppress(pymysql.MySQLError):
+                query(connection, "ATTACH LEAF 'leaf-1' FORCE")
+                return True
+            return False
+
+        wait_until(try_force, "the master to reach leaf-1", timeout_seconds=20)
         cluster.start_node("leaf-0")
         cluster.wait_until_redundant()
         query(connection, "DETACH LEAF 'leaf-1'")
