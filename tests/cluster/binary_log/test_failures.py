@@ -50,10 +50,16 @@ def test_replica_follows_marketplace_through_failovers_and_a_rebalance(start_clu
 
 
 def test_log_of_moved_partitions_survives_a_restart(start_cluster):
-    cluster = start_cluster(aggregators=1, leaves=2, spares=2, partitions=8)
+    cluster = start_cluster(
+        aggregators=1, leaves=2, spares=2, partitions=2, threads=1, memory_limit="128MiB"
+    )
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE shop")
         query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY)")
+        # After this much log, the new copies are built from snapshots and lack the earlier records.
+        query(connection, "CREATE TABLE shop.padding (id INT PRIMARY KEY, body MEDIUMTEXT)")
+        for row_id in range(100):
+            query(connection, f"INSERT INTO shop.padding VALUES ({row_id}, REPEAT('x', 1000000))")
         query(connection, "SET GLOBAL log_bin = ON")
         first_file, _, _ = get_position(connection)
         for row_id in range(50):
@@ -82,14 +88,15 @@ def test_log_after_forced_recovery_ignores_the_lost_records_of_a_returned_leaf(s
         wait_for_events(connection, "leaf_failed", 2)
         cluster.start_node("leaf-1")
 
-        def try_force() -> bool:
+        def try_statement(statement: str) -> bool:
             with contextlib.suppress(pymysql.MySQLError):
-                query(connection, "ATTACH LEAF 'leaf-1' FORCE")
+                query(connection, statement)
                 return True
             return False
 
-        wait_until(try_force, "the master to reach leaf-1", timeout_seconds=20)
+        wait_until(lambda: try_statement("DETACH LEAF 'leaf-0' FORCE"), "the return of leaf-1")
         cluster.start_node("leaf-0")
+        wait_until(lambda: try_statement("ATTACH LEAF 'leaf-0'"), "the return of leaf-0")
         cluster.wait_until_redundant()
         query(connection, "DETACH LEAF 'leaf-1'")
         assert query(connection, "SELECT COUNT(*) FROM shop.t") == [(0,)]
