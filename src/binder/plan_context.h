@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "catalog/catalog.h"
+#include "plan/table_statistics.h"
 #include "sql/ast.h"
 #include "types/data_type.h"
 #include "types/parameter_type.h"
@@ -66,11 +67,13 @@ struct PlanContext {
   RowView parameters;
   ParameterStage parameter_stage = ParameterStage::kAsSent;
   ParameterTypes parameter_types = {};              // From the plan of ParameterStage::kUntyped.
-  uint32_t partition_count = 1;                     // Only for EXPLAIN.
+  uint32_t partition_count = 1;                     // Only for EXPLAIN and estimates.
+  TimeZone time_zone = {};                          // Only for estimates.
   const VariableSource* variables = nullptr;        // Optional.
   VirtualTableFinder find_virtual_table = nullptr;  // Optional.
   const TableVisibility* visibility = nullptr;      // Optional.
-  bool locks_all_reads = false;                     // As in a SERIALIZABLE transaction.
+  const plan::StatementStatistics* statistics = nullptr;  // Without them, the planner guesses.
+  bool locks_all_reads = false;                           // As in a SERIALIZABLE transaction.
   // A locking read of a table with catalog::PendingCutover::kPrimaryKey also locks the key that
   // each row has in the previous definition, whose transactions may still be open.
   bool locks_former_keys = false;

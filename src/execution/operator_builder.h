@@ -2,8 +2,10 @@
 #define TWINLEAF_EXECUTION_OPERATOR_BUILDER_H_
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "execution/frame.h"
@@ -21,6 +23,11 @@ class OperatorBuilder {
   OperatorPointer Build(const plan::NodePointer& node);
   // The same for a node that can run several times in one run of its parent.
   OperatorPointer BuildRepeated(const plan::NodePointer& node);
+
+  // While set, it builds the operator of each Remote, and no join is batched.
+  using RemoteFactory = std::function<OperatorPointer(const plan::Remote&)>;
+  const RemoteFactory& remote_factory() const { return remote_factory_; }
+  void set_remote_factory(RemoteFactory factory) { remote_factory_ = std::move(factory); }
 
   // Returns an index for Frame::GetState().
   uint32_t AllocateState() { return layout_->state_count++; }
@@ -63,6 +70,7 @@ class OperatorBuilder {
   FrameLayout* layout_;
   std::span<const plan::Subquery> subqueries_;
   bool spans_partitions_;
+  RemoteFactory remote_factory_;
   uint32_t repetition_depth_ = 0;
   int depth_ = 0;
   std::map<plan::Slot, uint32_t> shared_states_;

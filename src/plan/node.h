@@ -23,7 +23,7 @@
 // read any slot that was written before it was started, which is how the right side of a join and
 // a correlated subquery see the outer row. Every node can be started again.
 //
-// Plans depend on the types of parameters, never on their values.
+// A plan is correct for all parameters of the same types, whichever values it was estimated for.
 namespace twinleaf::plan {
 
 using Slot = uint32_t;
@@ -170,6 +170,7 @@ struct Join {
     kLeftOuter,  // An unmatched left row is returned with `right_slots` set to NULL.
     kSemi,       // Returns each left row that has a match, once.
     kAnti,       // Returns the left rows without a match.
+    kSingle,     // Like kLeftOuter, but a second match is error 1242. Only on the aggregator.
   };
 
   Kind kind = Kind::kInner;
@@ -177,7 +178,8 @@ struct Join {
   NodePointer right;
   Expression condition;  // Optional.
   Slots right_slots;
-  // If set, `right` is a Remote without merge keys, and one call serves many left rows: the join
+  // If set, `right` is a Remote without merge keys or pages, or a tree of operators above such
+  // nodes without a Materialize. One call then serves many left rows: the join
   // buffers these slots of a batch of rows, routes each row, and sends its `Remote::inputs` to its
   // partitions. The leaf runs the fragment for each. The result is that of the unbatched join.
   std::optional<Slots> batched_left_slots;
@@ -185,6 +187,7 @@ struct Join {
   // For a batched join of index entries, which are not locked, with the rows that it locks. It
   // starts again if an entry has lost its row in between, and returns no row before that is known.
   bool repeats_until_matched = false;
+  uint32_t first_batch_size = 0;  // The left rows that a limit is expected to need, or 0.
 };
 
 // `build` and `probe` have types whose values hash and compare alike under `type`.
@@ -429,6 +432,7 @@ struct Pagination {
   // Inputs of the fragment, which returns the first `page_size` rows after `previous_key`.
   Slot previous_key = 0;
   Slot page_size = 0;
+  uint32_t first_page_size = 0;  // 0 without an estimate.
 };
 
 // Runs `fragment` on the leaves, with the statement's parameters and the values of `inputs`, and

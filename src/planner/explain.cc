@@ -238,7 +238,8 @@ class Explainer {
   }
 
   void Describe(const plan::Join& join) {
-    constexpr std::string_view kNames[] = {"Join", "LeftJoin", "SemiJoin", "AntiJoin"};
+    constexpr std::string_view kNames[] = {"Join", "LeftJoin", "SemiJoin", "AntiJoin",
+                                           "SingleJoin"};
     AddLine(fmt::format("{}{}{}", kNames[static_cast<int>(join.kind)],
                         join.batched_left_slots ? " batched" : "",
                         FormatCondition("on", join.condition)),

@@ -56,6 +56,7 @@ StatusOr<StatementPlan> PlanExplain(const sql::ExplainStatement& explain,
   result.statement = {.body = plan::Query{MakeNode(std::move(lines)), {0}}, .slot_types = {type}};
   result.columns = {{.name = "EXPLAIN", .type = type}};
   result.table_uses = std::move(explained.table_uses);
+  result.estimated_tables = std::move(explained.estimated_tables);
   result.is_cacheable = false;
   return result;
 }

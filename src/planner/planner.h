@@ -2,6 +2,7 @@
 #define TWINLEAF_PLANNER_PLANNER_H_
 
 #include <cstddef>
+#include <memory>
 #include <vector>
 
 #include "base/status.h"
@@ -9,6 +10,7 @@
 #include "binder/statement_properties.h"
 #include "expression/expression.h"
 #include "logical/result_column.h"
+#include "optimizer/statistics/estimate_inputs.h"
 #include "plan/statement.h"
 #include "sql/ast.h"
 
@@ -31,6 +33,9 @@ struct StatementPlan : binder::StatementProperties {
   std::vector<ResultColumn> columns;   // Of a plan::Query.
   bool is_unrestricted_write = false;  // UPDATE or DELETE without a key range or a LIMIT
   size_t work = 0;                     // The planning steps, with which the size of the plan grows.
+  // Distinct. Empty unless statistics could change the plan, and no key routes one of its calls.
+  std::vector<catalog::TablePointer> estimated_tables;
+  std::shared_ptr<const optimizer::EstimateInputs> estimate_inputs;  // Null without statistics.
 };
 
 // Plans SELECT, INSERT, REPLACE, UPDATE and DELETE, and these:

@@ -321,6 +321,7 @@ StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::EachPartition
 StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Remote& remote,
                                                              const SlotSet& required) {
   ++fragment_count_;
+  has_unrouted_call_ |= remote.route.keys.empty() || remote.route.IsUnsharded();
   SlotSet outputs = required;
   AddKeys(remote.merge_keys, &outputs);
   TL_ASSIGN_OR_RETURN(Usage usage, Resolve(remote.fragment, outputs));

@@ -26,6 +26,9 @@ class SlotResolver {
   // Returns the renumbered subqueries. Fails if the fragments are too large.
   StatusOr<std::vector<plan::Subquery>> TakeSubqueries();
 
+  // Whether a resolved call is not routed by the values of a key.
+  bool has_unrouted_call() const { return has_unrouted_call_; }
+
  private:
   struct Usage {
     SlotSet written;
@@ -64,6 +67,7 @@ class SlotResolver {
   std::map<uint32_t, Expression> resolved_references_;  // By the index before renumbering.
   std::vector<plan::Subquery> subqueries_;
   size_t fragment_count_ = 0;
+  bool has_unrouted_call_ = false;
 };
 
 }  // namespace twinleaf::planner

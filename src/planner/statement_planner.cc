@@ -147,6 +147,20 @@ Status StatementPlanner::Finish(const LogicalQuery& query, plan::NodePointer* ro
   result_.statement.assumed_local_times = planner_.tables().assumed_local_times();
   result_.statement.literal_checks = std::move(binder_.state().literal_checks);
   result_.work = logical_.work;
+  // The results of volatile functions and assignments would depend on the order of the joins.
+  if (resolver.has_unrouted_call() && logical_.volatile_call_count == 0 &&
+      !logical_.assigns_variables &&
+      (binder_.tables().table_reads().size() > 1 || planner_.tables().has_index_choice())) {
+    for (const auto& read : binder_.tables().table_reads()) {
+      const catalog::TablePointer& table = read.source->table;
+      if (std::ranges::count(result_.estimated_tables, table) == 0) {
+        result_.estimated_tables.push_back(table);
+      }
+    }
+  }
+  if (const optimizer::Estimator* estimator = planner_.expressions().GetEstimator()) {
+    result_.estimate_inputs = std::make_shared<optimizer::EstimateInputs>(estimator->inputs());
+  }
   return OkStatus();
 }
 

@@ -17,7 +17,7 @@ class StatementPlanner {
   explicit StatementPlanner(const PlanContext& context)
       : context_(context),
         binder_(context, logical_, result_),
-        planner_(logical_, context.locks_former_keys) {}
+        planner_(logical_, context.locks_former_keys, context.statistics) {}
 
   // One of these is called once.
   Status Plan(const sql::Query& query, bool is_for_variables = false);

@@ -28,8 +28,12 @@ constexpr size_t kMaxFinalRowCount = 8;
 constexpr size_t kDiveCount = 16;
 constexpr size_t kMaxDiveEntryCount = 64;
 
-// A hash replaces the rest of a longer key.
-constexpr size_t kMaxKeySize = 48;
+// Columns without an index are sampled up to this total number, and up to this length.
+constexpr size_t kMaxColumnCount = 64;
+constexpr uint32_t kMaxStringLength = 255;
+// With large rows, kMaxScannedRowCount and kRangeCount shrink until the rows of one step have this
+// many bytes.
+constexpr size_t kMaxStepSize = size_t{4} << 20;
 
 constexpr uint32_t kMinPartitionCount = 4;
 constexpr uint32_t kMaxPartitionCount = 64;
@@ -58,16 +62,29 @@ class PartitionSampler {
     sample_.columns.resize(table.columns.size());
     for (const catalog::Index& index : table.indexes) {
       for (const catalog::IndexColumn& part : index.columns) {
-        if (part.prefix_length == 0) indexed_positions_.insert(part.position);
+        if (part.prefix_length == 0) sampled_positions_.insert(part.position);
       }
     }
+    for (uint32_t position = 0;
+         position < table.columns.size() && sampled_positions_.size() < kMaxColumnCount;
+         ++position) {
+      const DataType& type = table.columns[position].type;
+      if (type.id != TypeId::kJson && (!type.IsString() || type.length <= kMaxStringLength)) {
+        sampled_positions_.insert(position);
+      }
+    }
+    sample_.index_sizes.resize(table.indexes.size());
   }
 
   Status WriteSample() {
     std::vector<WeightedRange> ranges = {{MakePrefixRange(primary_codec_.key_prefix())}};
+    // The first rows tell the row size.
+    TL_RETURN_IF_ERROR(
+        ReadKeys(ranges[0].keys, ScanDirection::kForward, kMaxFinalRowCount).status());
+    const size_t max_row_count = LimitByRowSize(kMaxScannedRowCount);
     TL_ASSIGN_OR_RETURN(const auto keys,
-                        ReadKeys(ranges[0].keys, ScanDirection::kForward, kMaxScannedRowCount + 1));
-    if (keys.size() <= kMaxScannedRowCount) {
+                        ReadKeys(ranges[0].keys, ScanDirection::kForward, max_row_count + 1));
+    if (keys.size() <= max_row_count) {
       for (const std::string& key : keys) chosen_rows_.emplace_back(key, 1);
       ranges.clear();
     }
@@ -87,6 +104,7 @@ class PartitionSampler {
       writer.WriteFixed(column.same_shard_key_count);
       writer.WriteFixed(column.other_shard_key_count);
     }
+    for (const double size : sample_.index_sizes) writer.WriteFixed(size);
     return OkStatus();
   }
 
@@ -96,12 +114,19 @@ class PartitionSampler {
     double weight = 1;
   };
 
+  size_t LimitByRowSize(size_t row_count) const {
+    return std::clamp<size_t>(kMaxStepSize / (1 + read_size_ / (1 + read_row_count_)), 2,
+                              row_count);
+  }
+
   StatusOr<std::vector<std::string>> ReadKeys(const KeyRange& range, ScanDirection direction,
                                               size_t max_count) {
     std::vector<std::string> keys;
     const std::unique_ptr<Cursor> cursor = partition_.Scan(range, direction);
     while (keys.size() < max_count && cursor->Next()) {
       keys.emplace_back(cursor->key());
+      read_size_ += cursor->value().size();
+      ++read_row_count_;
     }
     TL_RETURN_IF_ERROR(cursor->status());
     return keys;
@@ -109,9 +134,11 @@ class PartitionSampler {
 
   // Systematic resampling, which spreads the chosen ranges evenly over the key order.
   std::vector<WeightedRange> ResampleRanges(std::vector<WeightedRange> ranges) {
-    if (ranges.size() <= kRangeCount) return ranges;
+    const size_t range_count = LimitByRowSize(kRangeCount);
+    if (ranges.size() <= range_count) return ranges;
     double step = 0;
-    for (const WeightedRange& range : ranges) step += range.weight / kRangeCount;
+    for (const WeightedRange& range : ranges)
+      step += range.weight / static_cast<double>(range_count);
     double remainder = std::uniform_real_distribution<double>(0, step)(random_);
     std::vector<WeightedRange> chosen;
     for (WeightedRange& range : ranges) {
@@ -151,6 +178,10 @@ class PartitionSampler {
   Status ReadChosenRows() {
     const size_t dive_interval = chosen_rows_.size() / kDiveCount + 1;
     const size_t dive_count = (chosen_rows_.size() + dive_interval - 1) / dive_interval;
+    std::vector<IndexCodec> codecs;
+    codecs.reserve(table_.indexes.size());
+    for (const catalog::Index& index : table_.indexes) codecs.emplace_back(table_, index);
+    std::string entry_key;
     std::string value;
     Row row;
     for (const auto& [key, weight] : chosen_rows_) {
@@ -162,15 +193,16 @@ class PartitionSampler {
         TL_RETURN_IF_ERROR(CountEqualEntries(row, 1 / static_cast<double>(dive_count)));
       }
       sample_.weights.push_back(weight);
-      for (const uint32_t position : indexed_positions_) {
-        std::string& value_key = sample_.columns[position].keys.emplace_back();
-        if (row[position].is_null()) continue;
-        AppendKeyPart(row[position], table_.columns[position].type, SortOrder::kAscending,
-                      &value_key);
-        if (value_key.size() <= kMaxKeySize) continue;
-        const uint64_t hash = HashShardKey(value_key);
-        value_key.resize(kMaxKeySize);
-        ByteWriter(&value_key).WriteFixed(hash);
+      for (const uint32_t position : sampled_positions_) {
+        sample_.columns[position].keys.push_back(
+            plan::EncodeSampledKey(row[position], table_.columns[position].type));
+      }
+      sample_.index_sizes[0] += weight * static_cast<double>(key.size() + value.size());
+      for (size_t position = 1; position < codecs.size(); ++position) {
+        codecs[position].EncodeKey(row, &entry_key);
+        codecs[position].EncodeValue(row, &value);
+        sample_.index_sizes[position] +=
+            weight * static_cast<double>(entry_key.size() + value.size());
       }
     }
     return OkStatus();
@@ -207,7 +239,9 @@ class PartitionSampler {
   IndexCodec primary_codec_;
   access::ProgramContext& context_;
   access::PartitionAccess& partition_;
-  std::set<uint32_t> indexed_positions_;  // The columns that an index has in full.
+  std::set<uint32_t> sampled_positions_;
+  size_t read_row_count_ = 0;
+  size_t read_size_ = 0;
   // Equal data gives equal statistics.
   std::minstd_rand random_;
   std::vector<std::pair<std::string, double>> chosen_rows_;  // Keys and weights.
@@ -226,18 +260,20 @@ class SampleProgram final : public access::LoadedProgram {
   catalog::TablePointer table_;
 };
 
-Status ReadSample(ByteReader& reader, size_t column_count,
+Status ReadSample(ByteReader& reader, const catalog::Table& table,
                   std::vector<plan::PartitionSample>& samples) {
   plan::PartitionSample sample;
   sample.weights.resize(reader.ReadCount());
   for (double& weight : sample.weights) weight = reader.ReadFixed<double>();
-  sample.columns.resize(column_count);
+  sample.columns.resize(table.columns.size());
   for (plan::PartitionSample::Column& column : sample.columns) {
     column.keys.resize(reader.ReadBool() ? sample.weights.size() : 0);
     for (std::string& key : column.keys) key = reader.ReadString();
     column.same_shard_key_count = reader.ReadFixed<double>();
     column.other_shard_key_count = reader.ReadFixed<double>();
   }
+  sample.index_sizes.resize(table.indexes.size());
+  for (double& size : sample.index_sizes) size = reader.ReadFixed<double>();
   if (!reader.ok()) return MakeMalformedError("table sample");
   samples.push_back(std::move(sample));
   return OkStatus();
@@ -261,6 +297,7 @@ StatusOr<std::vector<plan::PartitionSample>> SampleTable(access::DataClient& cli
   std::iota(partitions.begin(), partitions.end(), 0);
   std::ranges::shuffle(partitions, std::minstd_rand(table.id));
   partitions.resize(std::min(partition_count, kMaxPartitionCount));
+  if (table.IsUnsharded()) partitions = {GetPartitionOfHash(HashShardKey(""), partition_count)};
 
   std::vector<plan::PartitionSample> samples;
   size_t row_count = 0;
@@ -272,15 +309,15 @@ StatusOr<std::vector<plan::PartitionSample>> SampleTable(access::DataClient& cli
       const access::Target target{partition};
       TL_ASSIGN_OR_RETURN(const CallResultPointer result,
                           channel.Call(program, {}, {&target, 1}, /*is_last=*/true));
-      return ReadRecords(*result, [&](ByteReader& reader) {
-        return ReadSample(reader, table.columns.size(), samples);
-      });
+      return ReadRecords(*result,
+                         [&](ByteReader& reader) { return ReadSample(reader, table, samples); });
     }());
     if (!status.ok()) {
       if (!HasErrorCode(status, errors::kRetryable) || ++failure_count == kMaxFailureCount) break;
       continue;
     }
     if (samples.empty()) return MakeMalformedError("table sample");
+    if (!table.IsSharded()) break;
     row_count += samples.back().weights.size();
     if (samples.size() >= kMinPartitionCount && row_count >= kMinSampledRowCount) break;
   }

@@ -10,7 +10,7 @@
 
 namespace twinleaf::execution {
 
-// Samples about 512 rows of the sharded `table` from a few available partitions, with a number of
+// Samples about 512 rows of `table` from a few available partitions, with a number of
 // seeks that is logarithmic in their size. Takes no locks. Must be called on a fiber.
 StatusOr<std::vector<plan::PartitionSample>> SampleTable(access::DataClient& client,
                                                          const catalog::Table& table);

@@ -49,7 +49,9 @@ class RemoteOperator : public Operator {
   Status ReadPages(const plan::Pagination& pagination, Frame& frame, RowConsumer consume) const {
     Value last_key = Value::Null();
     const bool reads_candidates = SkipsLockedRows(*node_.fragment);
-    for (int64_t size = reads_candidates ? kFirstCandidatePageSize : kFirstPageSize;;) {
+    int64_t size = reads_candidates ? kFirstCandidatePageSize : kFirstPageSize;
+    if (pagination.first_page_size != 0) size = pagination.first_page_size;
+    while (true) {
       frame[pagination.previous_key] = last_key;
       frame[pagination.page_size] = Value::Int(size);
       TL_ASSIGN_OR_RETURN(const CallResultPointer result,
@@ -65,8 +67,9 @@ class RemoteOperator : public Operator {
         return StopRows();
       });
       if (!has_next_page) return status;
-      size =
-          std::min(reads_candidates ? size + kCandidatePageSizeIncrement : 4 * size, kMaxPageSize);
+      const int64_t growth_factor = size < kFirstPageSize ? 2 : 4;
+      size = std::min(reads_candidates ? size + kCandidatePageSizeIncrement : growth_factor * size,
+                      kMaxPageSize);
     }
   }
 
@@ -152,6 +155,7 @@ class RemoteOperator : public Operator {
 }  // namespace
 
 OperatorPointer MakeOperator(const plan::Remote& node, OperatorBuilder& builder) {
+  if (builder.remote_factory()) return builder.remote_factory()(node);
   if (node.route.locks_all_copies) builder.NoteLockOfAllCopies();
   return std::make_unique<RemoteOperator>(node, builder);
 }

@@ -7,6 +7,8 @@
 #include <tuple>
 
 #include "optimizer/access_path/key_ranges.h"
+#include "optimizer/access_path/path_cost.h"
+#include "optimizer/statistics/estimator.h"
 
 namespace twinleaf::optimizer {
 namespace {
@@ -25,10 +27,9 @@ constexpr double kClosedRangeSelectivity = 1.2e-3;
 constexpr double kCategorySelectivity = 1.5e-3;
 constexpr double kRowsPerShardKey = 100;  // A shard key has many values by design.
 constexpr double kOtherSelectivity = 0.3;
-constexpr double kSecondaryIndexFactor = 2;  // Each entry leads to a read of its row.
-constexpr double kOrderedFactor = 0.4;
+
 constexpr double kOrderedLimitFactor = 0.01;
-constexpr double kGlobalIndexFactor = 5;
+constexpr double kProbeCost = 2;          // Of changing over to an alternative in one partition.
 constexpr double kAlternativeFactor = 2;  // The scan reads about as much before it changes over.
 constexpr size_t kMaxAlternativeCount = 4;
 constexpr size_t kMaxUnionTermCount = 16;
@@ -37,14 +38,6 @@ constexpr double kMaxGlobalRangeRowCount = 1e4;
 
 // A route is evaluated before a call, from values that are plain data.
 constexpr unsigned kUnroutableProperties = expression::kUsesSubqueries | expression::kNeedsSession;
-
-plan::Slots GetKeySlots(const Source& source, uint32_t position) {
-  plan::Slots slots;
-  for (const auto& column : plan::GetKeyColumns(*source.table, source.table->indexes[position])) {
-    slots.push_back(source.first_slot + column.position);
-  }
-  return slots;
-}
 
 // `key` has the leading columns of the index of `ranges`.
 plan::Route RouteRanges(const Source& source, const plan::Slots& key,
@@ -146,10 +139,11 @@ std::optional<ScanDirection> MatchOrder(const Source& source, uint32_t position,
   return is_descending.value_or(false) ? ScanDirection::kBackward : ScanDirection::kForward;
 }
 
-// Returns nothing unless the conjuncts, or the limit of `order`, select few entries.
+// Without statistics, returns nothing unless the conjuncts, or the limit of `order`, select few
+// entries.
 std::optional<AccessPath> EvaluateGlobalIndex(const Source& source, uint32_t position,
                                               const ExpressionList& conjuncts,
-                                              const OrderRequest& order) {
+                                              const OrderRequest& order, bool has_statistics) {
   const plan::Slots key = GetKeySlots(source, position);
   AccessPath path{.index = position,
                   .ranges = FindIndexRanges(source, position, conjuncts, kUnroutableProperties),
@@ -172,14 +166,18 @@ std::optional<AccessPath> EvaluateGlobalIndex(const Source& source, uint32_t pos
   // A condition on another column could reject any number of fetched rows.
   const SlotSet other_slots = Subtract(source.slots, {key.begin(), key.end()});
   if (order.has_limit && !order.keys.empty() &&
-      std::ranges::none_of(
-          conjuncts, [&](const Expression& conjunct) { return ReadsAny(conjunct, other_slots); })) {
+      (has_statistics || std::ranges::none_of(conjuncts, [&](const Expression& conjunct) {
+         return ReadsAny(conjunct, other_slots);
+       }))) {
     const std::optional<ScanDirection> direction =
         MatchOrder(source, position, conjuncts, order.keys);
     path.is_ordered = direction.has_value();
     path.direction = direction.value_or(ScanDirection::kForward);
   }
-  if (!path.is_ordered && path.row_count > kMaxGlobalRangeRowCount) return std::nullopt;
+  if (!path.is_ordered &&
+      (has_statistics ? path.ranges.empty() : path.row_count > kMaxGlobalRangeRowCount)) {
+    return std::nullopt;
+  }
   path.cost = kFanOutCost + path.cost * (path.is_ordered ? kOrderedLimitFactor : 1);
   return path;
 }
@@ -231,7 +229,7 @@ struct Alternative {
 
 // Returns the best local index for each term of `disjunction`, if all have one and they differ.
 std::optional<Alternative> FindIndexUnion(const Source& source, const plan::Route& route,
-                                          const Expression& disjunction) {
+                                          const Expression& disjunction, Estimator* estimator) {
   if (!disjunction->IsCall(FunctionId::kOr) || disjunction->arguments().size() > kMaxUnionTermCount)
     return std::nullopt;
   Alternative result;
@@ -240,6 +238,7 @@ std::optional<Alternative> FindIndexUnion(const Source& source, const plan::Rout
     for (const uint32_t position : source.usable_indexes) {
       if (source.table->indexes[position].is_global) continue;
       AccessPath path = EvaluateLocalIndex(source, position, route, {term}, {});
+      if (estimator != nullptr) EstimatePath(source, {}, {}, *estimator, path);
       if (!path.ranges.empty() && (!best || path.cost < best->cost)) best = std::move(path);
     }
     if (!best) return std::nullopt;
@@ -270,7 +269,8 @@ std::set<std::pair<Slot, Expression>> CollectRestrictions(const Source& source,
 // Gives `chosen` the other local `paths` that use further conditions, and the index unions, as its
 // alternatives.
 void AddAlternatives(const Source& source, const ExpressionList& conjuncts,
-                     const std::vector<AccessPath>& paths, AccessPath& chosen) {
+                     const std::vector<AccessPath>& paths, Estimator* estimator,
+                     AccessPath& chosen) {
   std::vector<Alternative> alternatives;
   for (const AccessPath& path : paths) {
     if (path.index != chosen.index && !path.ranges.empty() &&
@@ -281,7 +281,7 @@ void AddAlternatives(const Source& source, const ExpressionList& conjuncts,
     }
   }
   for (const Expression& conjunct : conjuncts) {
-    if (auto found = FindIndexUnion(source, chosen.route, conjunct))
+    if (auto found = FindIndexUnion(source, chosen.route, conjunct, estimator))
       alternatives.push_back(*std::move(found));
   }
   if (alternatives.empty()) return;
@@ -291,9 +291,11 @@ void AddAlternatives(const Source& source, const ExpressionList& conjuncts,
     chosen.alternatives.push_back(std::move(alternative.searches));
   const double row_count = alternatives[0].row_count;
   chosen.row_count = std::min(chosen.row_count, row_count);
+  const double fan_out_cost =
+      estimator != nullptr ? estimator->partition_count() * kProbeCost : kFanOutCost;
   chosen.cost =
       std::min(chosen.cost, row_count * kSecondaryIndexFactor * kAlternativeFactor +
-                                (chosen.route.kind == plan::Route::Kind::kAll ? kFanOutCost : 0));
+                                (chosen.route.kind == plan::Route::Kind::kAll ? fan_out_cost : 0));
 }
 
 // Returns the path that a scan with a limit should start with, given the cheapest of `paths`. One
@@ -324,6 +326,14 @@ AccessPath PreferOrderedPath(const Source& source, const std::vector<AccessPath>
 
 }  // namespace
 
+plan::Slots GetKeySlots(const Source& source, uint32_t position) {
+  plan::Slots slots;
+  for (const auto& column : plan::GetKeyColumns(*source.table, source.table->indexes[position])) {
+    slots.push_back(source.first_slot + column.position);
+  }
+  return slots;
+}
+
 plan::Slots GetOrderedKeySlots(const Source& source, uint32_t position) {
   plan::Slots slots;
   for (const auto& column : plan::GetKeyColumns(*source.table, source.table->indexes[position])) {
@@ -352,7 +362,9 @@ bool IsUniqueKeyFixed(const catalog::Index& index, const Source& source,
          });
 }
 
-double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_slots) {
+double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_slots,
+                           Estimator* estimator) {
+  if (estimator != nullptr) return estimator->EstimateSelectivity(conjuncts, own_slots);
   double selectivity = 1;
   for (const Expression& conjunct : conjuncts) {
     if (!ReadsAny(conjunct, own_slots)) continue;
@@ -415,31 +427,50 @@ std::optional<AccessPath> FindLookupPath(const Source& source, uint32_t position
 }
 
 AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjuncts,
-                            const OrderRequest& order) {
+                            const OrderRequest& order, Estimator* estimator) {
   const plan::Route route = FindRoute(source, conjuncts);
   std::vector<AccessPath> paths = {EvaluateLocalIndex(source, 0, route, conjuncts, order)};
+  bool has_unused_global_index = false;
   for (const uint32_t position : source.usable_indexes) {
     if (position == 0) continue;
     if (!source.table->indexes[position].is_global) {
       paths.push_back(EvaluateLocalIndex(source, position, route, conjuncts, order));
       continue;
     }
-    std::optional<AccessPath> path = EvaluateGlobalIndex(source, position, conjuncts, order);
+    std::optional<AccessPath> path =
+        EvaluateGlobalIndex(source, position, conjuncts, order, estimator != nullptr);
     if (route.keys.empty() && (!path || (path->route.keys.empty() && !path->is_ordered))) {
       if (auto lookup = FindLookupPath(source, position, conjuncts)) path = std::move(lookup);
     }
+    has_unused_global_index |= !path && !FindIndexRanges(source, position, conjuncts).empty();
     if (path && (route.keys.empty() || !path->route.keys.empty()))
       paths.push_back(*std::move(path));
+  }
+  if (estimator != nullptr) {
+    for (AccessPath& path : paths) EstimatePath(source, conjuncts, order, *estimator, path);
   }
   const AccessPath& cheapest = *std::ranges::min_element(paths, {}, &AccessPath::cost);
   const bool prefers_order = order.has_limit && !order.keys.empty() && !order.locks_ranges;
   AccessPath best = prefers_order ? PreferOrderedPath(source, paths, cheapest) : cheapest;
+  if (estimator != nullptr && best.cost > kAlternativeFactor * cheapest.cost) best = cheapest;
   if (!source.table->indexes[best.index].is_global && !IsPointLookup(source, best)) {
-    AddAlternatives(source, conjuncts, paths, best);
+    AddAlternatives(source, conjuncts, paths, estimator, best);
   }
+  const auto is_candidate = [](const AccessPath& path) {
+    return path.is_ordered || !path.ranges.empty();
+  };
+  best.has_competitor = !IsPointLookup(source, best) &&
+                        (std::ranges::count_if(paths, is_candidate) > 1 || has_unused_global_index);
   double row_count = best.row_count;
-  if (HasKeyValues(route)) row_count = std::min(row_count, kRowsPerShardKey * route.keys.size());
+
   for (const AccessPath& path : paths) row_count = std::min(row_count, path.row_count);
+  if (estimator != nullptr) {
+    best.row_count =
+        std::min(row_count, estimator->EstimateTableRows(source.table->id) *
+                                estimator->EstimateSelectivity(conjuncts, source.slots));
+    return best;
+  }
+  if (HasKeyValues(route)) row_count = std::min(row_count, kRowsPerShardKey * route.keys.size());
   best.row_count = std::max(
       1.0, std::min(row_count, kTableRowCount * EstimateSelectivity(conjuncts, source.slots)));
   return best;

@@ -6,14 +6,15 @@
 
 #include "optimizer/logical_names.h"
 
-// Chooses indexes and partitions. There are no statistics: estimates follow from the schema and the
-// form of the predicates, so a plan changes only when the statement or the schema does. Where
-// several indexes apply, the scan gets them all and compares them on each partition's data.
+// Chooses indexes and partitions by their estimated cost. Where several indexes apply, the scan
+// gets them all and compares them on each partition's data.
 namespace twinleaf::optimizer {
 
-// The assumed size of a sharded table.
+class Estimator;
+
+// The assumed size of a sharded table without statistics.
 inline constexpr double kTableRowCount = 1e6;
-// The cost of asking every partition, in units of one row read.
+// The cost of asking every partition without statistics, in units of one row read.
 inline constexpr double kFanOutCost = 500;
 // A lookup up to this cost is repeated for any number of rows. Unlike a hash table, it needs no
 // memory.
@@ -25,6 +26,7 @@ struct OrderRequest {
   bool has_limit = false;
   // The scans lock the ranges that they search, so they should search as little as possible.
   bool locks_ranges = false;
+  double needed_row_count = 1;  // With `has_limit` and statistics: an estimate.
 };
 
 struct AccessPath {
@@ -36,20 +38,25 @@ struct AccessPath {
   bool is_ordered = false;  // Within each partition, as requested.
   double row_count = 0;     // After all conjuncts.
   double cost = 0;
+  bool has_competitor = false;  // Other estimates could give another index.
 };
 
 // Returns the estimated fraction of rows that pass `conjuncts`, given the slots of those rows.
-double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_slots);
+double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_slots,
+                           Estimator* estimator = nullptr);
 
 // In the following, slots that do not belong to the table `source` count as known values.
 plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts);
 AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjuncts,
-                            const OrderRequest& order);
+                            const OrderRequest& order, Estimator* estimator = nullptr);
 
 // Returns a search of the lookup index of index `position`, if there is one and `conjuncts` route
 // it.
 std::optional<AccessPath> FindLookupPath(const Source& source, uint32_t position,
                                          const ExpressionList& conjuncts);
+
+// Returns the slots of plan::GetKeyColumns() of index `position`.
+plan::Slots GetKeySlots(const Source& source, uint32_t position);
 
 // Returns the slots of the leading key columns of index `position` that it holds in full.
 plan::Slots GetOrderedKeySlots(const Source& source, uint32_t position);

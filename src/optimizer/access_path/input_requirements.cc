@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "optimizer/statistics/estimator.h"
+
 namespace twinleaf::optimizer {
 namespace {
 
@@ -44,12 +46,15 @@ bool NeedsOnlyFirstGroups(const LogicalQuery& query) {
          });
 }
 
-OrderRequest GetOrderRequest(const LogicalQuery& query) {
+OrderRequest GetOrderRequest(const LogicalQuery& query, Estimator* estimator) {
   if ((query.is_grouped && !NeedsOnlyFirstGroups(query)) || !query.windows.empty()) return {};
   OrderRequest request{.has_limit = query.limit.has_value()};
   for (const OrderKey& key : query.order) {
     if (!IsColumn(key.value)) return {};
     request.keys.push_back({key.value->index(), key.is_descending});
+  }
+  if (query.limit && estimator != nullptr) {
+    request.needed_row_count = estimator->EstimateLimit(*query.limit);
   }
   return request;
 }

@@ -10,7 +10,7 @@
 namespace twinleaf::optimizer {
 
 // Returns the order of its input that would save `query` a sort, or let it stop early.
-OrderRequest GetOrderRequest(const LogicalQuery& query);
+OrderRequest GetOrderRequest(const LogicalQuery& query, Estimator* estimator = nullptr);
 
 // If all aggregates of `query` are MIN or MAX of a column, returns the distinct orders whose first
 // rows without NULL decide them. Otherwise returns none.

@@ -36,10 +36,7 @@ std::pair<size_t, double> ChooseNextSource(const JoinGroup& group, const SlotSet
   std::optional<std::pair<size_t, double>> best;
   for (size_t i = 0; i < group.sources.size(); ++i) {
     const Source& source = *group.sources[i];
-    if (source.kind == Source::Kind::kOuterJoin ||
-        !Intersect(source.earlier_slots, unread_slots).empty()) {
-      continue;
-    }
+    if (!CanBeJoinedNext(source, unread_slots)) continue;
     const double rows = EstimateRows(
         source, FindUsableConjuncts(group.conditions, Subtract(unread_slots, source.slots)), order);
     // Of two whole tables, the one with the foreign key goes first if that key has no index.
@@ -68,23 +65,34 @@ ExpressionList ExtractVolatileConditions(const LogicalStatement& statement,
 
 }  // namespace
 
-StatusOr<JoinOrder> OrderJoins(JoinGroup group, const OrderRequest& order, bool follows_outer_rows,
-                               LogicalStatement& statement) {
+StatusOr<JoinOrder> OrderJoins(JoinGroup group, const OrderRequest& order,
+                               std::optional<double> run_count, LogicalStatement& statement,
+                               CostModel* costs) {
+  const bool follows_outer_rows = run_count.has_value();
   SimplifyJoins(group);
   JoinOrder result;
   if (group.sources.size() > 1 || follows_outer_rows)
     result.volatile_conditions = ExtractVolatileConditions(statement, group.conditions);
+  JoinEstimate estimate;
+  if (costs != nullptr && (group.sources.size() > 1 || follows_outer_rows)) {
+    estimate = costs->ChooseOrder(group, order, run_count);
+  }
   SlotSet unread_slots = group.GetSlots();
   while (!group.sources.empty()) {
     TL_RETURN_IF_ERROR(
         statement.ChargeWork(group.sources.size() * (2 + group.conditions.size() / 64)));
     const bool is_first = result.sources.empty() && !follows_outer_rows;
-    const auto [position, match_count] =
-        is_first && group.sources.size() == 1
-            ? std::pair<size_t, double>(0, 1)
-            : ChooseNextSource(group, unread_slots, is_first ? order : OrderRequest());
-    OrderedSource next{.source = std::move(group.sources[position]), .match_count = match_count};
-    group.sources.erase(group.sources.begin() + position);
+    OrderedSource next{.source = group.sources[0]};
+    if (!estimate.steps.empty()) {
+      const JoinEstimate::Step& step = estimate.steps[result.sources.size()];
+      next = {.source = step.source, .match_count = step.lookup.row_count};
+      if (order.has_limit) next.needed_row_count = step.needed_row_count;
+    } else if (!is_first || group.sources.size() > 1) {
+      const auto [position, match_count] =
+          ChooseNextSource(group, unread_slots, is_first ? order : OrderRequest());
+      next = {.source = group.sources[position], .match_count = match_count};
+    }
+    std::erase(group.sources, next.source);
     unread_slots = Subtract(unread_slots, next.source->slots);
     next.conjuncts = FindUsableConjuncts(group.conditions, unread_slots);
     std::erase_if(group.conditions,

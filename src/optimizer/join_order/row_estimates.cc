@@ -6,6 +6,11 @@
 
 namespace twinleaf::optimizer {
 
+bool CanBeJoinedNext(const Source& source, const SlotSet& unread_slots) {
+  return source.kind != Source::Kind::kOuterJoin &&
+         Intersect(source.earlier_slots, unread_slots).empty();
+}
+
 ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSet& unread_slots) {
   ExpressionList usable;
   for (const Expression& conjunct : conjuncts) {

@@ -14,6 +14,9 @@ double EstimateRows(const Source& source, const ExpressionList& conjuncts,
 // Takes the most selective source of `group` to determine its size.
 double EstimateGroupRows(const JoinGroup& group);
 
+// Returns whether `source` is inner-joined, and may come before the sources of `unread_slots`.
+bool CanBeJoinedNext(const Source& source, const SlotSet& unread_slots);
+
 // Returns those of `conjuncts` that read none of `unread_slots`.
 ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSet& unread_slots);
 

@@ -19,6 +19,8 @@ constexpr size_t kMaxSourceCount = 8;
 constexpr double kMaxIndexLookupCost = 2 * kFanOutCost;
 // A query with a limit may stop after few rows, so only so small a subquery is read in full for it.
 constexpr double kMaxRowCountBeforeLimit = 100;
+// The rows that a condition is taken to test for each row of a limit.
+constexpr double kLimitMargin = 4;
 
 // Returns whether `query`, apart from its DISTINCT and LIMIT, only filters and joins tables.
 bool IsPlainJoin(const LogicalQuery& query) {
@@ -48,7 +50,7 @@ bool IsSubquery(const Expression& value) { return value->kind() == ExpressionKin
 
 }  // namespace
 
-void SubqueryRewriter::RewriteConditions(JoinGroup& group, bool has_limit) {
+void SubqueryRewriter::RewriteConditions(JoinGroup& group, const OrderRequest& order) {
   if (statement_.volatile_call_count != 0 || group.sources.size() > kMaxSourceCount ||
       std::ranges::none_of(group.conditions, [](const Expression& condition) {
         return condition->HasAny(kUsesSubqueries);
@@ -56,20 +58,31 @@ void SubqueryRewriter::RewriteConditions(JoinGroup& group, bool has_limit) {
     return;
   }
   const double row_count = EstimateGroupRows(group);
-  const double max_key_count =
-      std::min(row_count / 10, has_limit ? kMaxRowCountBeforeLimit : kTableRowCount / kFanOutCost);
-  for (Expression& condition : std::exchange(group.conditions, {})) {
-    if (IsSubquery(condition) && group.sources.size() < kMaxSourceCount &&
-        TryDecorrelate(statement_.subqueries[condition->index()], max_key_count, group)) {
+  const double max_key_count = std::min(
+      row_count / 10, order.has_limit ? kMaxRowCountBeforeLimit : kTableRowCount / kFanOutCost);
+  for (const Expression& condition : ExpressionList(group.conditions)) {
+    const bool is_negated = condition->IsCall(FunctionId::kNot);
+    const Expression& node = is_negated ? condition->arguments()[0] : condition;
+    if (!IsSubquery(node) || !statement_.ChargeWork(group.conditions.size() / 16).ok()) continue;
+    JoinGroup rest = group;
+    std::erase(rest.conditions, condition);
+    if (!is_negated) {
+      if (group.sources.size() < kMaxSourceCount &&
+          TryDecorrelate(statement_.subqueries[node->index()], max_key_count, order, rest)) {
+        group = std::move(rest);
+      }
       continue;
     }
-    if (condition->IsCall(FunctionId::kNot) && IsSubquery(condition->arguments()[0]) &&
-        row_count * kFanOutCost < kTableRowCount) {
-      if (Expression exists = TryCorrelate(condition->arguments()[0])) {
-        condition = expression::MakeCall(FunctionId::kNot, {std::move(exists)}).value_or(condition);
-      }
+    double run_count = row_count;
+    if (costs_ != nullptr) {
+      run_count = costs_->ChooseOrder(rest, order).total.row_count;
+      if (order.has_limit) run_count = std::min(run_count, kLimitMargin * order.needed_row_count);
     }
-    group.conditions.push_back(std::move(condition));
+    if (Expression exists = TryCorrelate(node, run_count)) {
+      std::ranges::replace(
+          group.conditions, condition,
+          expression::MakeCall(FunctionId::kNot, {std::move(exists)}).value_or(condition));
+    }
   }
 }
 
@@ -81,7 +94,7 @@ LogicalQueryPointer SubqueryRewriter::RemoveDistinct(const Source& source) {
 }
 
 bool SubqueryRewriter::TryDecorrelate(const LogicalSubquery& subquery, double max_row_count,
-                                      JoinGroup& group) {
+                                      const OrderRequest& order, JoinGroup& group) {
   // The outputs of EXISTS remain only if the statement gave it a LIMIT.
   const LogicalQuery& query = *subquery.query;
   if (subquery.kind != SubqueryKind::kExists || !query.outputs.empty() || !IsPlainJoin(query))
@@ -113,18 +126,21 @@ bool SubqueryRewriter::TryDecorrelate(const LogicalSubquery& subquery, double ma
     return table->kind == Source::Kind::kTable &&
            ChooseAccessPath(*table, links, {}).cost <= kMaxIndexLookupCost;
   };
-  if (std::ranges::none_of(group.sources, has_lookup) ||
-      std::ranges::none_of(keys->from.sources, has_short_path)) {
+  if (costs_ != nullptr ? links.empty()
+                        : std::ranges::none_of(group.sources, has_lookup) ||
+                              std::ranges::none_of(keys->from.sources, has_short_path)) {
     return false;
   }
 
   const SourcePointer& source = sources_.emplace_back(MakeDerivedSource(std::move(keys)));
   source->is_subquery = true;
   group.Append({{source}, std::move(links)});
-  return true;
+  if (costs_ == nullptr) return true;
+  const JoinEstimate estimate = costs_->ChooseOrder(group, order);
+  return !estimate.steps.empty() && estimate.steps[0].source == source;
 }
 
-Expression SubqueryRewriter::TryCorrelate(const Expression& node) {
+Expression SubqueryRewriter::TryCorrelate(const Expression& node, double run_count) {
   const LogicalSubquery& subquery = statement_.subqueries[node->index()];
   const LogicalQuery& query = *subquery.query;
   const auto is_never_null = [](const Expression& value) {
@@ -142,8 +158,16 @@ Expression SubqueryRewriter::TryCorrelate(const Expression& node) {
   lookup->from.Append({.conditions = expression::SplitConjunction(subquery.value)});
   lookup->limit = {expression::MakeConstant(Value::Int(1)), nullptr};
   const Source& table = *query.from.sources[0];
-  if (ChooseAccessPath(table, lookup->from.conditions, {}).cost > kMaxIndexLookupCost ||
-      ChooseAccessPath(table, query.from.conditions, {}).cost < kTableRowCount / 10) {
+  const AccessPath search =
+      ChooseAccessPath(table, lookup->from.conditions, {}, GetEstimator(costs_));
+  const double scan_cost =
+      ChooseAccessPath(table, query.from.conditions, {}, GetEstimator(costs_)).cost;
+  if (costs_ != nullptr) {
+    // EXISTS stops at the first match in each partition.
+    const double fraction = costs_->estimator().partition_count() / std::max(1.0, search.row_count);
+    if (run_count * search.cost * std::min(1.0, fraction) >= scan_cost) return nullptr;
+  } else if (run_count * kFanOutCost >= kTableRowCount || search.cost > kMaxIndexLookupCost ||
+             scan_cost < kTableRowCount / 10) {
     return nullptr;
   }
   statement_.subqueries.push_back({.kind = SubqueryKind::kExists,

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "optimizer/join_order/cost_model.h"
 #include "optimizer/logical_names.h"
 
 namespace twinleaf::optimizer {
@@ -11,27 +12,31 @@ namespace twinleaf::optimizer {
 // the side with fewer rows drives lookups in the other.
 class SubqueryRewriter {
  public:
-  explicit SubqueryRewriter(LogicalStatement& statement) : statement_(statement) {}
+  // `costs` is null without statistics.
+  SubqueryRewriter(LogicalStatement& statement, CostModel* costs)
+      : statement_(statement), costs_(costs) {}
 
-  // Rewrites the EXISTS and NOT IN among the conditions of `group`. With `has_limit`, only the
-  // first rows of `group` are needed. It changes no query, and new sources live as long as this
-  // object.
-  void RewriteConditions(JoinGroup& group, bool has_limit);
+  // Rewrites the EXISTS and NOT IN among the conditions of `group`, whose rows are needed in
+  // `order`. It changes no query, and new sources live as long as this object.
+  void RewriteConditions(JoinGroup& group, const OrderRequest& order);
 
   // Returns the query of `source`, which is_subquery, without DISTINCT. Returns null unless that
   // only filters and joins tables.
   static LogicalQueryPointer RemoveDistinct(const Source& source);
 
  private:
-  // Adds the distinct correlation keys of the EXISTS `subquery` to `group`, if they are estimated
-  // to be at most `max_row_count`. Returns whether it did.
-  bool TryDecorrelate(const LogicalSubquery& subquery, double max_row_count, JoinGroup& group);
+  // Adds the distinct correlation keys of the EXISTS `subquery` to `group`, if the join should
+  // start with them. Without statistics, they must be at most `max_row_count`. Returns whether it
+  // did.
+  bool TryDecorrelate(const LogicalSubquery& subquery, double max_row_count,
+                      const OrderRequest& order, JoinGroup& group);
 
-  // Returns the EXISTS that equals the IN expression `node`, if that cannot be NULL and an index
-  // serves its lookups. Otherwise returns null.
-  Expression TryCorrelate(const Expression& node);
+  // Returns the EXISTS that equals the IN expression `node`, if that cannot be NULL and `run_count`
+  // lookups are cheaper. Otherwise returns null.
+  Expression TryCorrelate(const Expression& node, double run_count);
 
   LogicalStatement& statement_;
+  CostModel* costs_;
   // The planner remembers plans by these addresses, so they must not be reused.
   std::vector<SourcePointer> sources_;
 };

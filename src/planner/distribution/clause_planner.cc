@@ -49,7 +49,12 @@ Status ClausePlanner::ApplyClauses(const LogicalQuery& query) {
   for (const LogicalWindow& window : query.windows) TL_RETURN_IF_ERROR(ApplyWindow(window));
   if (query.is_distinct) TL_RETURN_IF_ERROR(ApplyDistinct(query));
   TL_ASSIGN_OR_RETURN(const auto keys, ComputeSortKeys(query.order));
+  const double row_count = stream_.row_count;
   ApplyOrderAndLimit(keys, query.limit, stream_);
+  if (optimizer::Estimator* estimator = expressions_.GetEstimator();
+      estimator != nullptr && query.limit) {
+    stream_.row_count = std::min(row_count, estimator->EstimateLimit(*query.limit));
+  }
   if (query.counting_limit) {
     stream_.Close();
     stream_.node = MakeNode(plan::Limit{stream_.node, *query.counting_limit});
@@ -206,7 +211,14 @@ Status ClausePlanner::ApplyAggregate(plan::Aggregate aggregate) {
   for (const plan::AggregateOutput& output : aggregate.aggregates) {
     stream_.produced_slots.insert(output.slot);
   }
-  stream_.row_count = aggregate.keys.empty() ? 1 : std::max(1.0, stream_.row_count / kGroupSize);
+  const optimizer::Estimator* estimator = expressions_.GetEstimator();
+  const double group_count =
+      estimator == nullptr
+          ? stream_.row_count / kGroupSize
+          : estimator->EstimateGroupCount(
+                statement_.slots.MakeReferences({aggregate.keys.begin(), aggregate.keys.end()}),
+                stream_.row_count);
+  stream_.row_count = aggregate.keys.empty() ? 1 : std::max(1.0, group_count);
   stream_.is_ordered &= aggregate.aggregates.empty();
   stream_.Push(std::move(aggregate));
   return OkStatus();

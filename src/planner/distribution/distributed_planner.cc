@@ -9,8 +9,17 @@
 
 namespace twinleaf::planner {
 
+Status DistributedPlanner::PrepareNewBlocks() {
+  for (; costs_ != nullptr && known_subquery_count_ < statement_.subqueries.size();
+       ++known_subquery_count_) {
+    costs_->estimator().AddTables(*statement_.subqueries[known_subquery_count_].query);
+  }
+  return optimizer::UnifyCommonTables(statement_);
+}
+
 StatusOr<plan::NodePointer> DistributedPlanner::PlanRoot(const LogicalQuery& query) {
-  TL_RETURN_IF_ERROR(optimizer::UnifyCommonTables(statement_));
+  TL_RETURN_IF_ERROR(PrepareNewBlocks());
+  if (costs_ != nullptr) costs_->estimator().AddTables(query);
   if (logical_plan_lines_ != nullptr)
     std::ranges::move(FormatQuery(query, statement_), std::back_inserter(*logical_plan_lines_));
   TL_ASSIGN_OR_RETURN(Stream stream, queries_.PlanQuery(query, {}));
@@ -20,7 +29,7 @@ StatusOr<plan::NodePointer> DistributedPlanner::PlanRoot(const LogicalQuery& que
 
 StatusOr<Expression> DistributedPlanner::LowerForAggregator(const Expression& value) {
   if (!value->HasAny(expression::kUsesSubqueries)) return value;
-  TL_RETURN_IF_ERROR(optimizer::UnifyCommonTables(statement_));
+  TL_RETURN_IF_ERROR(PrepareNewBlocks());
   return expressions_.LowerForAggregator(value);
 }
 

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_PLANNER_DISTRIBUTION_DISTRIBUTED_PLANNER_H_
 #define TWINLEAF_PLANNER_DISTRIBUTION_DISTRIBUTED_PLANNER_H_
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -17,15 +18,19 @@ namespace twinleaf::planner {
 // query blocks nest, and ask the optimizer for the rewrites, join order and access paths of each.
 class DistributedPlanner {
  public:
-  // See PlanContext for `locks_former_keys`.
-  DistributedPlanner(LogicalStatement& statement, bool locks_former_keys)
+  // See PlanContext for `locks_former_keys` and `statistics`.
+  DistributedPlanner(LogicalStatement& statement, bool locks_former_keys,
+                     const plan::StatementStatistics* statistics)
       : statement_(statement),
-        queries_(statement, &joins_, &locks_, &expressions_),
-        joins_(statement, &sources_, &expressions_),
+        costs_(statistics == nullptr
+                   ? nullptr
+                   : std::make_unique<optimizer::CostModel>(statement, *statistics)),
+        queries_(statement, costs_.get(), &joins_, &locks_, &expressions_),
+        joins_(statement, costs_.get(), &sources_, &expressions_),
         sources_(statement, &queries_, &joins_, &tables_, &locks_, &expressions_),
-        tables_(statement, &expressions_),
+        tables_(statement, costs_.get(), &expressions_),
         locks_(statement, locks_former_keys, &joins_, &tables_, &expressions_),
-        expressions_(statement, &queries_) {}
+        expressions_(statement, costs_.get(), &queries_) {}
   DistributedPlanner(const DistributedPlanner&) = delete;
   DistributedPlanner& operator=(const DistributedPlanner&) = delete;
 
@@ -42,7 +47,11 @@ class DistributedPlanner {
   const ExpressionPlanner& expressions() const { return expressions_; }
 
  private:
+  // Handles the query blocks that were bound since the last call.
+  Status PrepareNewBlocks();
+
   LogicalStatement& statement_;
+  std::unique_ptr<optimizer::CostModel> costs_;
   QueryPlanner queries_;
   JoinPlanner joins_;
   SourcePlanner sources_;
@@ -50,6 +59,7 @@ class DistributedPlanner {
   LockPlanner locks_;
   ExpressionPlanner expressions_;
   std::vector<std::string>* logical_plan_lines_ = nullptr;
+  size_t known_subquery_count_ = 0;
 };
 
 }  // namespace twinleaf::planner

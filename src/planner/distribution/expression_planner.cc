@@ -17,13 +17,11 @@ using expression::MakeCall;
 using expression::MakeConstant;
 using SubqueryKind = plan::Subquery::Kind;
 
-// A repeated query above this total cost reads its tables once instead of for each outer row.
+// Without statistics, a repeated query above this total cost reads its tables once instead of for
+// each outer row.
 constexpr double kMaxRepeatedCost = 1e7;
-
-bool ShouldReadOnce(const Stream& query, double run_count) {
-  return query.cost > optimizer::kMaxLookupCost && run_count > 1 &&
-         query.cost * run_count > kMaxRepeatedCost;
-}
+// Each one buffers the rows again, and deepens the stack.
+constexpr int kMaxBatchedSubqueryCount = 16;
 
 bool IsSessionCall(const Expression& value) {
   return value->HasAny(kNeedsSession) &&
@@ -127,6 +125,7 @@ Status ExpressionPlanner::Lower(const std::vector<Expression*>& values, Stream& 
   ExpressionList lowered(values.size());
   for (size_t i = 0; i < values.size(); ++i) {
     if (*values[i] == nullptr) continue;
+    TL_RETURN_IF_ERROR(BatchSubqueries(*values[i], stream));
     TL_ASSIGN_OR_RETURN(lowered[i], TryLower(*values[i], stream));
     if (lowered[i] == nullptr) {
       stream.Close();
@@ -145,8 +144,9 @@ Status ExpressionPlanner::ApplyFilter(const ExpressionList& conjuncts, Stream& s
   }
   if (filters.empty()) return OkStatus();
   stream.AddEqualities(filters);
-  stream.row_count = std::max(
-      1.0, stream.row_count * optimizer::EstimateSelectivity(filters, stream.produced_slots));
+  stream.row_count =
+      std::max(1.0, stream.row_count * optimizer::EstimateSelectivity(
+                                           filters, stream.produced_slots, GetEstimator()));
   stream.Push(plan::Filter{.condition = expression::MakeConjunction(std::move(filters))});
   return OkStatus();
 }
@@ -158,7 +158,10 @@ Status ExpressionPlanner::ApplyResidual(Stream& stream) {
   ExpressionList filters;
   for (Expression& conjunct : std::exchange(stream.residual, {})) {
     TL_ASSIGN_OR_RETURN(const bool is_applied, TryApplyAsJoin(conjunct, stream));
-    if (!is_applied) filters.push_back(std::move(conjunct));
+    if (is_applied) continue;
+    // An earlier conjunct can keep a subquery from running.
+    if (filters.empty()) TL_RETURN_IF_ERROR(BatchSubqueries(conjunct, stream));
+    filters.push_back(std::move(conjunct));
   }
   return ApplyFilter(filters, stream);
 }
@@ -170,8 +173,10 @@ Status ExpressionPlanner::ApplyProjection(std::vector<plan::Computation> computa
   for (plan::Computation& computation : computations) {
     values.push_back(&computation.value);
     stream.produced_slots.insert(computation.slot);
+    stream.pending_slots.insert(computation.slot);
   }
   TL_RETURN_IF_ERROR(Lower(values, stream));
+  stream.pending_slots.clear();
   stream.Push(plan::Project{.computations = std::move(computations)});
   return OkStatus();
 }
@@ -189,13 +194,97 @@ StatusOr<Stream> ExpressionPlanner::PlanRepeatedQuery(const LogicalQuery& query,
                                                       const SlotSet& outer_slots,
                                                       double run_count) {
   TL_ASSIGN_OR_RETURN(const Stream* planned, PlanOnce(query, {}));
-  if (!outer_slots.empty() && ShouldReadOnce(*planned, run_count)) {
+  TL_ASSIGN_OR_RETURN(
+      const bool should_read_once,
+      ShouldReadOnce(query, outer_slots, run_count,
+                     planned->cost + (costs_ != nullptr ? optimizer::kCallCost : 0)));
+  if (should_read_once) {
     TL_ASSIGN_OR_RETURN(planned,
                         PlanOnce(query, {.run_count = run_count, .outer_slots = outer_slots}));
   }
   Stream stream = *planned;
   stream.Close();
   return stream;
+}
+
+StatusOr<bool> ExpressionPlanner::ShouldReadOnce(const LogicalQuery& query,
+                                                 const SlotSet& outer_slots, double run_count,
+                                                 double run_cost) {
+  if (outer_slots.empty() || run_count <= 1) return false;
+  if (costs_ == nullptr) {
+    return run_cost > optimizer::kMaxLookupCost && run_cost * run_count > kMaxRepeatedCost;
+  }
+  TL_ASSIGN_OR_RETURN(const Stream* buffered,
+                      PlanOnce(query, {.run_count = run_count, .outer_slots = outer_slots}));
+  // The rows are also sent and inserted into hash tables.
+  return 2 * buffered->cost < run_cost * run_count;
+}
+
+double ExpressionPlanner::EstimateFirstRowCost(const Stream& rows) const {
+  if (costs_ == nullptr) return rows.cost;
+  const double partition_count = rows.IsSplit() ? costs_->estimator().partition_count() : 1;
+  return rows.cost * std::min(1.0, partition_count / rows.row_count);
+}
+
+bool ExpressionPlanner::TryMakeBatchable(Stream& lookup) const {
+  if (statement_.volatile_call_count != 0 || statement_.assigns_variables ||
+      lookup.reads_latest_rows) {
+    return false;
+  }
+  plan::NodePointer node = MakeBatchable(lookup.node);
+  if (node == nullptr) return false;
+  lookup.node = std::move(node);
+  return true;
+}
+
+Status ExpressionPlanner::BatchSubqueries(Expression& value, Stream& stream) {
+  if (stream.is_open || stream.node == nullptr || !value->HasAny(kUsesSubqueries)) {
+    return OkStatus();
+  }
+  SlotSet skippable_indexes;
+  CollectSkippableSubqueries(value, /*is_skippable=*/false, &skippable_indexes);
+  StatusOr<Expression> result = value;
+  const auto batch_node = [&](const Expression& node) {
+    if (!result.ok() || !node->HasAny(kUsesSubqueries)) return node;
+    if (node->kind() != ExpressionKind::kSubquery) return Expression();
+    if (skippable_indexes.contains(node->index())) return node;
+    result = BatchSubquery(node, stream);
+    return result.value_or(node);
+  };
+  TL_ASSIGN_OR_RETURN(value, expression::Rewrite(value, batch_node));
+  return result.status();
+}
+
+StatusOr<Expression> ExpressionPlanner::BatchSubquery(const Expression& node, Stream& stream) {
+  const LogicalSubquery& subquery = statement_.subqueries[node->index()];
+  if (subquery.kind == SubqueryKind::kAny || !subquery.is_deterministic ||
+      !ReadsAny(node, stream.produced_slots) || ReadsAny(node, stream.pending_slots) ||
+      stream.batched_subquery_count == kMaxBatchedSubqueryCount) {
+    return node;
+  }
+  TL_ASSIGN_OR_RETURN(const Stream* planned, PlanOnce(*subquery.query, {}));
+  Stream lookup = *planned;
+  lookup.Close();
+  if (!TryMakeBatchable(lookup)) return node;
+  TL_ASSIGN_OR_RETURN(
+      const bool should_read_once,
+      ShouldReadOnce(*subquery.query, subquery.outer_slots, stream.row_count, lookup.cost));
+  if (should_read_once) return node;
+
+  const bool is_scalar = subquery.kind == SubqueryKind::kScalar;
+  SlotTable& slots = statement_.slots;
+  const Slot slot =
+      slots.Add(node->type().WithNullable(true),
+                fmt::format("subquery{}", ++stream.batched_subquery_count), node->coercibility());
+  lookup.Push(plan::Project{
+      .computations = {{slot, is_scalar ? subquery.value : MakeConstant(Value::Int(1))}}});
+  if (!is_scalar) lookup.Push(plan::Limit{.limit = {MakeConstant(Value::Int(1))}});
+  ApplyBatchedJoin(plan::Join::Kind::kSingle, std::move(lookup), stream);
+  stream.produced_slots.insert(slot);
+  if (is_scalar) return slots.MakeReference(slot);
+  TL_ASSIGN_OR_RETURN(const Expression is_null,
+                      MakeCall(FunctionId::kIsNull, {slots.MakeReference(slot)}));
+  return MakeCall(FunctionId::kNot, {is_null});
 }
 
 StatusOr<bool> ExpressionPlanner::TryApplyAsJoin(const Expression& conjunct, Stream& stream) {
@@ -217,10 +306,15 @@ StatusOr<bool> ExpressionPlanner::TryApplyAsJoin(const Expression& conjunct, Str
     return false;
   }
   TL_ASSIGN_OR_RETURN(Stream lookup, queries_.PlanQuery(query, {}));
-  if (!lookup.is_open || ShouldReadOnce(lookup, stream.row_count)) return false;
+  if (!lookup.is_open) return false;
+  lookup.cost = EstimateFirstRowCost(lookup);
+  TL_ASSIGN_OR_RETURN(
+      const bool should_read_once,
+      ShouldReadOnce(*subquery.query, subquery.outer_slots, stream.row_count, lookup.cost));
+  if (should_read_once) return false;
   lookup.Push(plan::Limit{.limit = *limit});
-  ApplyBatchedFilter(is_negated ? plan::Join::Kind::kAnti : plan::Join::Kind::kSemi,
-                     std::move(lookup), stream);
+  ApplyBatchedJoin(is_negated ? plan::Join::Kind::kAnti : plan::Join::Kind::kSemi,
+                   std::move(lookup), stream);
   return true;
 }
 

@@ -27,6 +27,22 @@ bool RouteReadsAny(const plan::Route& route, const SlotSet& slots) {
   });
 }
 
+// Returns whether the first call of the joins `node` reads several partitions without pages.
+bool ReadsAllPartitionRows(const plan::Node& node) {
+  const auto visit = [](const auto& operation) {
+    if constexpr (requires { operation.pagination; }) {
+      return operation.route.SpansPartitions() && !operation.pagination;
+    } else if constexpr (requires { operation.left; }) {
+      return ReadsAllPartitionRows(*operation.left);
+    } else if constexpr (requires { operation.input; }) {
+      return ReadsAllPartitionRows(*operation.input);
+    } else {
+      return false;
+    }
+  };
+  return std::visit(visit, node.operation);
+}
+
 bool RunsForEachLookup(const Source& source) {
   return (source.query != nullptr && source.query->runs_for_each_lookup) ||
          std::ranges::any_of(source.group.sources,
@@ -39,7 +55,19 @@ StatusOr<Stream> JoinPlanner::PlanGroup(JoinGroup group, const optimizer::OrderR
                                         const QueryRequest& request) {
   TL_ASSIGN_OR_RETURN(
       const optimizer::JoinOrder joins,
-      optimizer::OrderJoins(std::move(group), order, request.run_count.has_value(), statement_));
+      optimizer::OrderJoins(std::move(group), order, request.run_count, statement_, costs_));
+  StatusOr<Stream> stream = JoinInOrder(joins, order, request, /*paginates=*/false);
+  // Only a scan can be read in pages, so a join within the partitions would read all its rows.
+  if (stream.ok() && stream->needed_row_count && joins.sources.size() > 1 &&
+      (stream->IsSplit() ? !stream->residual.empty() : ReadsAllPartitionRows(*stream->node))) {
+    stream = JoinInOrder(joins, order, request, /*paginates=*/true);
+  }
+  return stream;
+}
+
+StatusOr<Stream> JoinPlanner::JoinInOrder(const optimizer::JoinOrder& joins,
+                                          optimizer::OrderRequest order,
+                                          const QueryRequest& request, bool paginates) {
   Stream stream;
   if (request.run_count || joins.sources.empty() ||
       joins.sources[0].source->kind == Source::Kind::kOuterJoin) {
@@ -49,9 +77,12 @@ StatusOr<Stream> JoinPlanner::PlanGroup(JoinGroup group, const optimizer::OrderR
     stream.produced_slots = request.outer_slots;
     stream.row_count = *request.run_count;
   }
-  for (const auto& [source, conjuncts, match_count, is_semi_join] : joins.sources) {
+  for (const auto& [source, conjuncts, match_count, is_semi_join, needed_row_count] :
+       joins.sources) {
     if (stream.node == nullptr) {
+      order.needed_row_count = needed_row_count.value_or(order.needed_row_count);
       TL_ASSIGN_OR_RETURN(stream, sources_.PlanSource(*source, conjuncts, order));
+      if (paginates) ApplyPagination(statement_.slots, stream);
       continue;
     }
     const bool is_outer = source->kind == Source::Kind::kOuterJoin;
@@ -59,16 +90,45 @@ StatusOr<Stream> JoinPlanner::PlanGroup(JoinGroup group, const optimizer::OrderR
                         .conjuncts = is_outer ? source->group.conditions : conjuncts,
                         .match_count = match_count,
                         .keeps_left_side = is_outer || request.run_count || stream.is_ordered ||
+                                           stream.needed_row_count ||
                                            !source->earlier_slots.empty(),
                         .has_limit = order.has_limit,
-                        .is_semi_join = is_semi_join};
+                        .is_semi_join = is_semi_join,
+                        .is_repeated = request.run_count.has_value()};
     TL_RETURN_IF_ERROR(JoinSource(step, stream));
+    if (stream.needed_row_count) stream.needed_row_count = needed_row_count;
     if (is_outer) TL_RETURN_IF_ERROR(expressions_.ApplyFilter(conjuncts, stream));
   }
   TL_RETURN_IF_ERROR(expressions_.ApplyFilter(joins.conditions, stream));
   stream.residual.insert(stream.residual.end(), joins.volatile_conditions.begin(),
                          joins.volatile_conditions.end());
   return stream;
+}
+
+bool JoinPlanner::PrefersLookups(const JoinStep& step, const ExpressionList& links,
+                                 const Stream& left, const Stream& right,
+                                 const Stream& lookup) const {
+  if (costs_ == nullptr) {
+    const double lookup_cost = lookup.cost + (lookup.is_open ? 0 : optimizer::kFanOutCost);
+    // The size of the hash table is a guess, but the cost of few indexed lookups has a bound.
+    const bool has_few_lookups = left.row_count <= kMaxFanOutLookupCount &&
+                                 left.row_count < right.row_count &&
+                                 lookup_cost <= optimizer::kFanOutCost + optimizer::kMaxLookupCost;
+    return has_few_lookups || left.row_count * lookup_cost <= right.cost ||
+           (lookup_cost <= optimizer::kMaxLookupCost && lookup_cost <= right.cost);
+  }
+  // Without an index, each left row beyond the estimate would cost another scan.
+  if (lookup.cost >= right.cost) return false;
+  // A hash table would lock all its rows.
+  if (right.reads_latest_rows) return true;
+  const bool is_batched =
+      !step.is_repeated && (lookup.is_open || MakeBatchable(lookup.node) != nullptr);
+  const double probe_count =
+      left.row_count * (FindHashKeys(links, right.produced_slots, left.produced_slots).empty()
+                            ? right.row_count
+                            : 1);
+  return left.row_count * (lookup.cost + (is_batched ? 0 : optimizer::kCallCost)) <=
+         optimizer::GetHashJoinCost(probe_count, {right.row_count, right.cost});
 }
 
 Status JoinPlanner::JoinSource(const JoinStep& step, Stream& left) {
@@ -79,7 +139,7 @@ Status JoinPlanner::JoinSource(const JoinStep& step, Stream& left) {
     (is_link ? links : own_conjuncts).push_back(conjunct);
   }
   TL_ASSIGN_OR_RETURN(Stream right, sources_.PlanSource(step.source, own_conjuncts, {}));
-  const double row_count = left.row_count * step.match_count;
+  const double row_count = std::max(1.0, left.row_count * step.match_count);
   double cost = left.cost + right.cost;
   bool is_hashed = true;
   const bool needs_lookups = RunsForEachLookup(step.source);
@@ -93,14 +153,7 @@ Status JoinPlanner::JoinSource(const JoinStep& step, Stream& left) {
       TL_ASSIGN_OR_RETURN(const bool is_joined, TrySemiJoin(step, right.cost, left));
       if (is_joined) return OkStatus();
     }
-    // The calls of a closed stream cannot be batched.
-    const double lookup_cost = lookup.cost + (lookup.is_open ? 0 : optimizer::kFanOutCost);
-    // The size of the hash table is a guess, but the cost of few indexed lookups has a bound.
-    const bool has_few_lookups = left.row_count <= kMaxFanOutLookupCount &&
-                                 left.row_count < right.row_count &&
-                                 lookup_cost <= optimizer::kFanOutCost + optimizer::kMaxLookupCost;
-    if (needs_lookups || has_few_lookups || left.row_count * lookup_cost <= right.cost ||
-        (lookup_cost <= optimizer::kMaxLookupCost && lookup_cost <= right.cost)) {
+    if (needs_lookups || PrefersLookups(step, links, left, right, lookup)) {
       cost = left.cost + left.row_count * lookup.cost;
       right = std::move(lookup);
       links.clear();
@@ -124,7 +177,8 @@ Status JoinPlanner::JoinStreams(const JoinStep& step, const ExpressionList& link
                       JoinInPartition(left, right, links, is_outer, is_hashed));
   if (!joined) {
     // A batch looks up equal keys once.
-    const bool is_batched = !is_hashed && right.is_open && !RunsForEachLookup(step.source);
+    const bool is_batched = !is_hashed && !RunsForEachLookup(step.source) &&
+                            (right.is_open || expressions_.TryMakeBatchable(right));
     if (step.has_limit) ApplyPagination(statement_.slots, left);
     left.Close();
     right.Close();
@@ -141,11 +195,12 @@ StatusOr<bool> JoinPlanner::TrySemiJoin(const JoinStep& step, double max_cost, S
   const LogicalQueryPointer query = optimizer::SubqueryRewriter::RemoveDistinct(step.source);
   if (query == nullptr) return false;
   TL_ASSIGN_OR_RETURN(Stream lookup, sources_.PlanDerived(*query, step.conjuncts));
-  if (!lookup.is_open || !lookup.residual.empty() || left.row_count * lookup.cost > max_cost)
-    return false;
+  if (!lookup.is_open || !lookup.residual.empty()) return false;
+  lookup.cost = expressions_.EstimateFirstRowCost(lookup);
+  if (left.row_count * lookup.cost > max_cost) return false;
   lookup.Push(plan::Limit{.limit = {expression::MakeConstant(Value::Int(1))}});
   if (step.has_limit) ApplyPagination(statement_.slots, left);
-  ApplyBatchedFilter(plan::Join::Kind::kSemi, std::move(lookup), left);
+  ApplyBatchedJoin(plan::Join::Kind::kSemi, std::move(lookup), left);
   return true;
 }
 
@@ -200,6 +255,7 @@ StatusOr<Stream> JoinPlanner::BuildJoin(Stream left, Stream right, const Express
                   std::move(left.node), std::move(right.node),
                   expression::MakeConjunction(std::move(lowered_conditions))};
   if (is_batched) join.batched_left_slots.emplace();
+  join.first_batch_size = GetFirstBatchSize(left);
   left.node = MakeNode(std::move(join));
   return left;
 }

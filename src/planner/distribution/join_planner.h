@@ -4,6 +4,8 @@
 #include <optional>
 
 #include "optimizer/access_path/access_path.h"
+#include "optimizer/join_order/cost_model.h"
+#include "optimizer/join_order/join_order.h"
 #include "planner/distribution/query_request.h"
 #include "planner/distribution/stream.h"
 
@@ -15,8 +17,9 @@ class SourcePlanner;
 // Chooses for each join where it runs, and whether it finds matches by lookups or in a hash table.
 class JoinPlanner {
  public:
-  JoinPlanner(LogicalStatement& statement, SourcePlanner* sources, ExpressionPlanner* expressions)
-      : statement_(statement), sources_(*sources), expressions_(*expressions) {}
+  JoinPlanner(LogicalStatement& statement, optimizer::CostModel* costs, SourcePlanner* sources,
+              ExpressionPlanner* expressions)
+      : statement_(statement), costs_(costs), sources_(*sources), expressions_(*expressions) {}
 
   // Conjuncts that must wait are left in the stream's `residual`.
   StatusOr<Stream> PlanGroup(JoinGroup group, const optimizer::OrderRequest& order,
@@ -31,7 +34,16 @@ class JoinPlanner {
     bool keeps_left_side;
     bool has_limit;  // The rows after the first few in the requested order may not be needed.
     bool is_semi_join = false;  // Nothing after the step reads the slots of `source`.
+    bool is_repeated = false;   // The join is started for each of many outer rows.
   };
+
+  // With `paginates`, the first table is read in pages, and all joins run on the aggregator.
+  StatusOr<Stream> JoinInOrder(const optimizer::JoinOrder& joins, optimizer::OrderRequest order,
+                               const QueryRequest& request, bool paginates);
+
+  // Returns whether `lookup`, for each row of `left`, is better than a hash table of `right`.
+  bool PrefersLookups(const JoinStep& step, const ExpressionList& links, const Stream& left,
+                      const Stream& right, const Stream& lookup) const;
 
   // These three replace `left` by the join.
   Status JoinSource(const JoinStep& step, Stream& left);
@@ -46,6 +58,7 @@ class JoinPlanner {
                              bool is_hashed, bool is_batched);
 
   LogicalStatement& statement_;
+  optimizer::CostModel* costs_;  // Null without statistics.
   SourcePlanner& sources_;
   ExpressionPlanner& expressions_;
   int lookup_depth_ = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "optimizer/access_path/input_requirements.h"
+#include "optimizer/rewrite/single_rows.h"
 #include "planner/distribution/clause_planner.h"
 #include "planner/distribution/expression_planner.h"
 #include "planner/distribution/join_planner.h"
@@ -34,10 +35,36 @@ StatusOr<Stream> QueryPlanner::PlanQuery(const LogicalQuery& query, const QueryR
   TL_RETURN_IF_ERROR(statement_.ChargeWork(1 + query.outputs.size() / 16));
   if (const auto assignments = optimizer::DeferAssignments(query, statement_))
     return PlanOrderedAssignments(query, *assignments, request);
+  if (query.from.sources.size() > 1 && query.limit && !request.run_count) {
+    TL_ASSIGN_OR_RETURN(const std::unique_ptr<Stream> page, TryPlanAfterSingleRows(query, request));
+    if (page != nullptr) return std::move(*page);
+  }
   StatusOr<Stream> stream = PlanInput(query, request);
   TL_RETURN_IF_ERROR(stream.status());
+  stream->needed_row_count.reset();
   TL_RETURN_IF_ERROR(ClausePlanner(statement_, expressions_, *stream).ApplyClauses(query));
   return stream;
+}
+
+StatusOr<std::unique_ptr<Stream>> QueryPlanner::TryPlanAfterSingleRows(
+    const LogicalQuery& query, const QueryRequest& request) {
+  std::optional<optimizer::SingleRowSplit> split =
+      optimizer::SplitOffSingleRows(query, request.conjuncts, statement_);
+  if (!split) return nullptr;
+  TL_ASSIGN_OR_RETURN(Stream row, joins_.PlanGroup(std::move(split->row), {}, {}));
+  TL_RETURN_IF_ERROR(expressions_.ApplyResidual(row));
+  TL_ASSIGN_OR_RETURN(Stream rest, PlanQuery(split->rest, {}));
+  if (row.IsColocatedWith(rest) && !row.IsSplit() && !rest.IsSplit()) {
+    row.Absorb(rest);
+  } else {
+    row.Close();
+    rest.Close();
+  }
+  row.node = MakeNode(plan::Join{.left = std::move(row.node), .right = std::move(rest.node)});
+  AddAll(rest.produced_slots, &row.produced_slots);
+  row.row_count = rest.row_count;
+  row.cost += rest.cost;
+  return std::make_unique<Stream>(std::move(row));
 }
 
 StatusOr<Stream> QueryPlanner::PlanOrderedAssignments(
@@ -61,8 +88,8 @@ StatusOr<Stream> QueryPlanner::PlanInput(const LogicalQuery& query, const QueryR
       return *std::move(groups);
     }
   }
-  const optimizer::OrderRequest order = optimizer::GetOrderRequest(query);
-  if (!request.run_count) subquery_rewriter_.RewriteConditions(group, order.has_limit);
+  const optimizer::OrderRequest order = optimizer::GetOrderRequest(query, GetEstimator(costs_));
+  if (!request.run_count) subquery_rewriter_.RewriteConditions(group, order);
 
   const auto extrema =
       query.group_keys.empty() ? optimizer::GetExtremumOrders(query) : std::vector<plan::SortKey>();

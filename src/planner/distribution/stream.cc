@@ -88,6 +88,7 @@ void Stream::AddEqualities(const ExpressionList& conjuncts) {
 
 void Stream::Absorb(const Stream& other) {
   reads_snapshot |= other.reads_snapshot;
+  has_long_scan |= other.has_long_scan;
   reads_latest_rows |= other.reads_latest_rows;
   for (const plan::Computation& binding : other.bindings) {
     if (std::ranges::find(bindings, binding.slot, &plan::Computation::slot) == bindings.end()) {
@@ -107,7 +108,7 @@ void Stream::Gather(std::vector<plan::SortKey> merge_keys,
                                .bindings = std::exchange(bindings, {}),
                                .route = std::exchange(route, {}),
                                .merge_keys = std::move(merge_keys),
-                               .is_short = cost <= kMaxShortCost,
+                               .is_short = cost <= kMaxShortCost && !has_long_scan,
                                .pagination = pagination});
   is_open = false;
   partition_key.clear();

@@ -57,6 +57,8 @@ struct Stream {
   std::vector<ExpressionList> partition_key;
   std::vector<plan::Computation> bindings;
   SlotSet produced_slots;
+  SlotSet pending_slots;  // Those of them that the next operator will write.
+  int batched_subquery_count = 0;
   // What the scans of an open stream see. A fragment cannot read both.
   bool reads_snapshot = false;
   bool reads_latest_rows = false;
@@ -67,6 +69,9 @@ struct Stream {
   std::optional<ScanDirection> ordered_direction;
   // The slots of the next aggregates hold partial states; see plan::ViewScan.
   bool has_partial_states = false;
+  // With statistics, while a limit may end the stream early: the rows that are read until then.
+  std::optional<double> needed_row_count;
+  bool has_long_scan = false;  // By the statistics.
   double row_count = 1;
   double cost = 0;
 };

@@ -14,12 +14,19 @@ void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
                         const std::optional<plan::RowLimit>& limit, Stream& stream,
                         bool is_partial = false);
 
-// Closes `left`, and keeps its rows for which the open stream `lookup` has a row (kSemi) or has
-// none (kAnti).
-void ApplyBatchedFilter(plan::Join::Kind kind, Stream lookup, Stream& left);
+// Closes `left`, and joins it with `lookup` in batches. `lookup` is open, or has a plan from
+// MakeBatchable().
+void ApplyBatchedJoin(plan::Join::Kind kind, Stream lookup, Stream& left);
 
-// If `stream` is the ordered scan of several partitions, and takes no locks, closes it so that it
-// keeps its order and reads only as far as its consumer does.
+// Returns plan::Join::first_batch_size for a join with `left`.
+uint32_t GetFirstBatchSize(const Stream& left);
+
+// Returns an equivalent of the aggregator's plan `node` that can be the right side of a batched
+// join, or null.
+plan::NodePointer MakeBatchable(const plan::NodePointer& node);
+
+// If `stream` is a scan of several partitions that is ordered or has `needed_row_count`, and takes
+// no locks, closes it so that it keeps its order and reads only as far as its consumer does.
 void ApplyPagination(SlotTable& slots, Stream& stream);
 
 }  // namespace twinleaf::planner

@@ -17,6 +17,9 @@ using expression::kVolatile;
 
 // The rows that an ordered scan is taken to return before a limit above it is reached.
 constexpr double kRowCountBeforeLimit = 1e3;
+constexpr double kMinResidualSelectivity = 0.01;
+// With statistics, a scan that reads more rows of each partition leaves the leaf's event loop.
+constexpr double kMaxShortScanCost = 1000;
 // The rows of more values than this are in most partitions.
 constexpr size_t kMaxLookupKeyCount = 256;
 
@@ -80,15 +83,26 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
   stream.AddEqualities(filters);
   const std::optional<plan::RowLock> lock = source.lock ? source.lock : statement_.default_lock;
   const bool locks_ranges = lock && lock->wait != plan::RowLock::Wait::kSkipLocked;
-  optimizer::AccessPath path =
-      optimizer::ChooseAccessPath(source, filters, {order.keys, order.has_limit, locks_ranges});
+  optimizer::Estimator* const estimator = GetEstimator(costs_);
+  optimizer::OrderRequest scan_order{order.keys, order.has_limit, locks_ranges,
+                                     order.needed_row_count};
+  if (estimator != nullptr) {
+    scan_order.needed_row_count /= std::max(
+        kMinResidualSelectivity, estimator->EstimateSelectivity(stream.residual, source.slots));
+  }
+  optimizer::AccessPath path = optimizer::ChooseAccessPath(source, filters, scan_order, estimator);
+  has_index_choice_ |= path.has_competitor && !lock;
   stream.route = std::move(path.route);
   stream.is_ordered = path.is_ordered;
   if (path.is_ordered) stream.ordered_direction = path.direction;
   stream.row_count = path.row_count;
-  if (path.is_ordered && order.has_limit && !locks_ranges)
-    stream.row_count = std::min(stream.row_count, kRowCountBeforeLimit);
-  stream.cost = path.cost + stream.cost * stream.row_count;
+  if (estimator != nullptr) {
+    EstimateScan(path, scan_order, lock.has_value(), stream);
+  } else {
+    if (path.is_ordered && order.has_limit && !locks_ranges)
+      stream.row_count = std::min(stream.row_count, kRowCountBeforeLimit);
+    stream.cost = path.cost + stream.cost * stream.row_count;
+  }
   locks_whole_table_ |= source.lock && path.ranges.empty() && path.alternatives.empty();
   plan::Scan scan{source.table, path.index, std::move(path.ranges), path.direction};
   scan.lock = lock;
@@ -132,6 +146,32 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
   scan.filter = expression::MakeConjunction(std::move(filters));
   stream.node = MakeNode(std::move(scan));
   return stream;
+}
+
+void TablePlanner::EstimateScan(const optimizer::AccessPath& path,
+                                const optimizer::OrderRequest& order, bool is_locking,
+                                Stream& stream) const {
+  const double partition_count =
+      path.route.kind == plan::Route::Kind::kAll ? costs_->estimator().partition_count() : 1;
+  double cost = path.cost;
+  stream.row_count = std::max(1.0, path.row_count);
+  if (order.has_limit && (path.is_ordered || order.keys.empty())) {
+    // Each partition reads up to its first match.
+    if (order.keys.empty()) {
+      cost *= std::min(1.0, (order.needed_row_count + partition_count) / stream.row_count);
+    }
+    if (!is_locking && (path.is_ordered || order.needed_row_count < stream.row_count)) {
+      stream.needed_row_count = order.needed_row_count;
+    }
+    stream.row_count = std::min(stream.row_count, order.needed_row_count);
+  }
+  // A table can grow after it was sampled.
+  const bool reads_whole_table =
+      path.ranges.empty() && path.alternatives.empty() && !order.has_limit;
+  stream.has_long_scan |=
+      cost > kMaxShortScanCost * partition_count || (reads_whole_table && partition_count > 1);
+  // So far, the cost is that of the subqueries for one row.
+  stream.cost = cost + stream.cost * stream.row_count;
 }
 
 std::shared_ptr<const plan::PartitionLookup> TablePlanner::PlanPartitionLookup(
@@ -229,6 +269,7 @@ Status TablePlanner::FetchRows(const Source& source, const ExpressionList& conju
   lookup.Close();
   plan::Join join{.left = std::move(rows.node), .right = std::move(lookup.node)};
   join.repeats_until_matched = !unique_key.empty();
+  join.first_batch_size = GetFirstBatchSize(rows);
   join.batched_left_slots.emplace();
   rows.node = MakeNode(std::move(join));
   if (unique_key.empty()) return OkStatus();

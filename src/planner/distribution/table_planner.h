@@ -2,6 +2,7 @@
 #define TWINLEAF_PLANNER_DISTRIBUTION_TABLE_PLANNER_H_
 
 #include "optimizer/access_path/access_path.h"
+#include "optimizer/join_order/cost_model.h"
 #include "planner/distribution/stream.h"
 
 namespace twinleaf::planner {
@@ -15,8 +16,9 @@ std::vector<plan::ColumnSlot> ListColumns(const Source& source, const SlotSet& s
 // index finds.
 class TablePlanner {
  public:
-  TablePlanner(LogicalStatement& statement, ExpressionPlanner* expressions)
-      : statement_(statement), expressions_(*expressions) {}
+  TablePlanner(LogicalStatement& statement, optimizer::CostModel* costs,
+               ExpressionPlanner* expressions)
+      : statement_(statement), costs_(costs), expressions_(*expressions) {}
 
   // Conjuncts that must wait are left in the stream's `residual`.
   StatusOr<Stream> PlanTable(const Source& source, ExpressionList conjuncts,
@@ -34,7 +36,13 @@ class TablePlanner {
   // Whether a table with Source::lock is read without key ranges.
   bool locks_whole_table() const { return locks_whole_table_; }
 
+  // Whether statistics could change the index of a scan without locks.
+  bool has_index_choice() const { return has_index_choice_; }
+
  private:
+  // Refines the estimates of `stream`, which reads `path` for `order`, with the statistics.
+  void EstimateScan(const optimizer::AccessPath& path, const optimizer::OrderRequest& order,
+                    bool is_locking, Stream& stream) const;
   // Returns a lookup of the partitions in which `scan`, of a local index, finds rows that pass
   // `filters`, or null.
   std::shared_ptr<const plan::PartitionLookup> PlanPartitionLookup(const Source& source,
@@ -47,9 +55,11 @@ class TablePlanner {
                    Stream& rows);
 
   LogicalStatement& statement_;
+  optimizer::CostModel* costs_;  // Null without statistics.
   ExpressionPlanner& expressions_;
   bool has_repeated_times_ = false;
   bool locks_whole_table_ = false;
+  bool has_index_choice_ = false;
   ExpressionList assumed_local_times_;
 };
 
