@@ -71,6 +71,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The log archive has a new gap; make new backups"
+      - alert: TwinleafStandbyLag
+        expr: max by (job) (twinleaf_standby_lag_seconds) > 30
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby is {{ $value }} seconds behind its source; see SHOW STANDBY STATUS"
       - alert: TwinleafConnectionsRefused
         expr: increase(twinleaf_connections_refused_total[5m]) > 0
         labels: {severity: warning}

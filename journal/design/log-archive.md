@@ -30,7 +30,4 @@ and 10.5 s of CPU without the archive, and 8.7, 10.4 and 10.5 s with it. The mea
 - `REMOVE LEAF 'a', 'b' FORCE` refused to remove `a` because it was the only current copy of `b`'s partitions.
 - The guess that the repair handles any longer log was wrong: it [revived deleted rows](../bugs/fixed/recovery/force-revives-rows-deleted-after-key-change.md).
 
-## Not built
-
-Schema steps, loads and row moves do not wait for the archive, so the last second can cut them. A gap renews the base copies,
-but starts no backup. A running restore does not keep its objects from expiring; it fails instead.
+[Another entry](export-barrier.md) explains which operations wait for the archive.

@@ -83,6 +83,8 @@ struct MoveRecordPlacement {
   PartitionId holder = 0;  // The partition that stores the record.
   Epoch epoch = 0;         // Of the partition that the record is about.
   uint64_t timestamp = 0;
+  // The log archive can restore the partition without its last commits.
+  bool is_archived = false;
 };
 
 class DataSession;
@@ -234,6 +236,11 @@ class DataClient {
   // Fences like RaiseTableBarrier(), and then replaces the runs of a load (access/sorted_run.h) by
   // their entries.
   virtual Status RaiseTableBarrierAndIngest(TableVersion minimum, LoadId load_id) = 0;
+
+  // RaiseTableBarrierAndIngest() for one partition, or RaiseTableBarrier() if `load_id` is zero.
+  virtual Status RaisePartitionBarrier(PartitionId partition, TableVersion minimum,
+                                       std::span<const KeyRange> obsolete_ranges,
+                                       LoadId load_id) = 0;
 
   // Waits until the transactions that have locked or written rows of the table so far have ended,
   // and reads see their writes. It delays no statement.

@@ -30,7 +30,8 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
                          locking::ResourceSet all_resources;
                          all_resources.Add(locking::kAllResources, locking::Mode::kWrite);
                          return lock_service_.gate().HasConflictingLock(all_resources);
-                       }},
+                       },
+                       [this](uint64_t lag) { statistics_->standby_lag_microseconds.Set(lag); }},
                       /*runs_jobs=*/index == 0) {
   DecodeMetadata();
 }

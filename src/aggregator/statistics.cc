@@ -54,7 +54,7 @@ void ServerStatistics::Add(const ServerStatistics& other) {
         &ServerStatistics::other_error_count, &ServerStatistics::planned_statement_count,
         &ServerStatistics::open_connection_count, &ServerStatistics::accepted_connection_count,
         &ServerStatistics::refused_connection_count, &ServerStatistics::failed_login_count,
-        &ServerStatistics::binary_log_reader_count}) {
+        &ServerStatistics::binary_log_reader_count, &ServerStatistics::standby_lag_microseconds}) {
     (this->*member).Add((other.*member).value());
   }
 }

@@ -16,7 +16,8 @@ class Counter {
   Counter() = default;
   Counter(const Counter& other) : value_(other.value()) {}
 
-  void Add(int64_t amount = 1) { value_.store(value() + amount, std::memory_order_relaxed); }
+  void Set(uint64_t value) { value_.store(value, std::memory_order_relaxed); }
+  void Add(int64_t amount = 1) { Set(value() + amount); }
   uint64_t value() const { return value_.load(std::memory_order_relaxed); }
 
  private:
@@ -58,6 +59,7 @@ struct ServerStatistics {
   DurationHistogram binary_log_lag;
   DurationHistogram binary_log_index_lag;
   Counter binary_log_reader_count;
+  Counter standby_lag_microseconds;
 };
 
 }  // namespace twinleaf::aggregator

@@ -1,10 +1,12 @@
 #include "archive/archive_files.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <iterator>
 #include <memory>
+#include <ranges>
 
 #include "archive/settings.h"
 #include "base/cluster_version.h"
@@ -16,6 +18,9 @@ namespace {
 constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kLogArchive>();
 constexpr std::string_view kOwnerFileName = "archive";
 constexpr std::string_view kStreamPrefix = "log-";
+// Its files are named like the objects of a stream.
+constexpr std::string_view kPointDirectory = "points";
+constexpr std::string_view kPinDirectory = "pins";
 // The objects of one period share a directory, which one S3 request can usually list.
 constexpr uint64_t kPeriodLength = CountMicroseconds(std::chrono::minutes(10));
 
@@ -98,8 +103,38 @@ StatusOr<std::vector<Run>> ArchiveFiles::ReadRuns(io::Disk& disk, const std::str
   return runs;
 }
 
-Status ArchiveFiles::DeleteExpiredObjects(uint64_t expiry_timestamp) const {
-  TL_ASSIGN_OR_RETURN(const std::vector<std::string> streams, ListStreams(kStreamPrefix));
+Status ArchiveFiles::WritePin(uint64_t timestamp, WallTime end_time) const {
+  return location_.RunOnWorker([&](io::Disk&) {
+    return location_.WriteFile(
+        fmt::format("{}/{}-{}", kPinDirectory, timestamp, CountMicroseconds(end_time)), "\n");
+  });
+}
+
+StatusOr<uint64_t> ArchiveFiles::FindPinnedTimestamp(io::Disk& disk, WallTime now) const {
+  TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location_.ListDirectory(kPinDirectory));
+  uint64_t lowest_timestamp = UINT64_MAX;
+  for (const std::string& name : names) {
+    const std::pair<std::string, std::string> fields = absl::StrSplit(name, '-');
+    uint64_t timestamp = 0;
+    uint64_t end_time = 0;
+    if (absl::SimpleAtoi(fields.first, &timestamp) && absl::SimpleAtoi(fields.second, &end_time) &&
+        end_time > CountMicroseconds(now)) {
+      lowest_timestamp = std::min(lowest_timestamp, timestamp);
+    } else {
+      TL_RETURN_IF_ERROR(disk.RemoveFile(location_.GetPath(kPinDirectory) + '/' + name));
+    }
+  }
+  return lowest_timestamp;
+}
+
+Status ArchiveFiles::DeleteExpiredObjects(uint64_t expiry_timestamp, WallTime now) const {
+  TL_RETURN_IF_ERROR(location_.RunOnWorker([&](io::Disk& disk) -> Status {
+    TL_ASSIGN_OR_RETURN(const uint64_t pinned_timestamp, FindPinnedTimestamp(disk, now));
+    expiry_timestamp = std::min(expiry_timestamp, pinned_timestamp);
+    return OkStatus();
+  }));
+  TL_ASSIGN_OR_RETURN(std::vector<std::string> streams, ListStreams(kStreamPrefix));
+  streams.emplace_back(kPointDirectory);
   return location_.RunOnWorkers(streams.size(), [&](io::Disk& disk, size_t i) -> Status {
     TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> periods, ListNumbers(streams[i]));
     for (const uint64_t period : periods) {
@@ -157,6 +192,36 @@ StatusOr<std::vector<uint64_t>> ArchiveFiles::ListObjects(std::string_view strea
     });
   }
   return result;
+}
+
+Status ArchiveFiles::WriteRecoveryPoint(const RecoveryPoint& point) const {
+  return WriteObject(kPointDirectory, point.timestamp(), EncodeBlock(point.SerializeAsString()));
+}
+
+StatusOr<RecoveryPoint> ArchiveFiles::ReadRecoveryPoint(io::Disk& disk, uint64_t timestamp) const {
+  const std::string path = GetObjectPath(kPointDirectory, timestamp);
+  const auto file = disk.OpenFile(location_.GetPath(path), io::Disk::OpenMode::kExisting);
+  uint64_t offset = 0;
+  StatusOr<std::string> bytes = file.ok() ? ReadBlock(**file, offset) : file.status();
+  RecoveryPoint point;
+  if (bytes.ok() && (!point.ParseFromString(*bytes) || point.timestamp() != timestamp)) {
+    bytes = MakeError(errors::kCorruption, "it is malformed");
+  }
+  if (bytes.ok()) return point;
+  return MakeError(GetErrorCode(bytes.status()), "Log archive '{}' has an unreadable file {}: {}",
+                   location_.name(), path, GetMessage(bytes.status()));
+}
+
+StatusOr<uint64_t> ArchiveFiles::FindLastRecoveryPoint(uint64_t max_timestamp) const {
+  TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> periods, ListNumbers(kPointDirectory));
+  for (const uint64_t period : std::views::reverse(periods)) {
+    if (period > max_timestamp / kPeriodLength) continue;
+    TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> timestamps,
+                        ListNumbers(GetPeriodPath(kPointDirectory, period)));
+    const auto later = std::ranges::upper_bound(timestamps, max_timestamp);
+    if (later != timestamps.begin()) return *std::prev(later);
+  }
+  return 0;
 }
 
 StatusOr<std::vector<std::string>> ArchiveFiles::ListStreams(std::string_view prefix) const {

@@ -12,6 +12,7 @@
 #include "archive/location.h"
 #include "archive/log_object.h"
 #include "base/status.h"
+#include "base/time.h"
 
 namespace twinleaf::archive {
 
@@ -33,8 +34,11 @@ class ArchiveFiles {
   Status CheckOwner(uint64_t cluster_id) const;
   // Reads the last object of each stream.
   StatusOr<Inventory> ReadInventory() const;
-  // Deletes the objects below `expiry_timestamp`, also those of other activations.
-  Status DeleteExpiredObjects(uint64_t expiry_timestamp) const;
+  // Deletes the unpinned objects and recovery points below `expiry_timestamp`, also those of other
+  // activations.
+  Status DeleteExpiredObjects(uint64_t expiry_timestamp, WallTime now) const;
+  // Pins the files from `timestamp` on, until `end_time`.
+  Status WritePin(uint64_t timestamp, WallTime end_time) const;
 
   // These block, so they belong in a task of the location.
 
@@ -45,11 +49,18 @@ class ArchiveFiles {
   StatusOr<std::vector<uint64_t>> ListObjects(std::string_view stream, uint64_t first,
                                               uint64_t last) const;
 
+  Status WriteRecoveryPoint(const RecoveryPoint& point) const;
+  StatusOr<RecoveryPoint> ReadRecoveryPoint(io::Disk& disk, uint64_t timestamp) const;
+  // Returns the highest timestamp of a point that is at most `max_timestamp`, or zero.
+  StatusOr<uint64_t> FindLastRecoveryPoint(uint64_t max_timestamp) const;
+
  private:
   ArchiveFiles(Location location, uint64_t archive_id)
       : location_(std::move(location)), archive_id_(archive_id) {}
 
   StatusOr<std::vector<std::string>> ListStreams(std::string_view prefix) const;
+  // Deletes the pins that have ended, and returns the lowest timestamp of the others.
+  StatusOr<uint64_t> FindPinnedTimestamp(io::Disk& disk, WallTime now) const;
   // Returns the entries of a directory whose names are numbers.
   StatusOr<std::vector<uint64_t>> ListNumbers(std::string_view directory) const;
   // Returns the first or the last object's timestamp, or zero if `periods` have no object.

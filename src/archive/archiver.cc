@@ -132,7 +132,8 @@ Status Archiver::MaintainArchive() {
   TL_ASSIGN_OR_RETURN(const ArchiveFiles files, LocateFiles());
   const topology::ClusterMapPointer map = resources_.control->GetMap();
   TL_RETURN_IF_ERROR(files.CheckOwner(map->state().cluster_id()));
-  TL_RETURN_IF_ERROR(files.DeleteExpiredObjects(GetExpiryTimestamp(settings_, GetWallTime())));
+  const WallTime now = GetWallTime();
+  TL_RETURN_IF_ERROR(files.DeleteExpiredObjects(GetExpiryTimestamp(settings_, now), now));
   TL_ASSIGN_OR_RETURN(const Inventory inventory, files.ReadInventory());
   std::vector<TimestampRange> ranges = inventory.ListCompleteRanges(map->partition_count());
   std::erase_if(ranges, [&](const TimestampRange& range) {

@@ -7,6 +7,7 @@
 #include "archive/range_reader.h"
 #include "archive/settings.h"
 #include "base/errors.h"
+#include "transaction/log/metadata.h"
 
 namespace twinleaf::archive {
 namespace {
@@ -14,23 +15,10 @@ namespace {
 // Of one leaf thread, before compression.
 constexpr size_t kMaxBytesPerMicrosecond = 20;
 
-// Returns a timestamp below that of every object with a record after `copy`.
-uint64_t GetReplayStart(const BaseCopy& copy) {
-  return copy.wall_time - CountMicroseconds(kMaxClockSkew);
-}
-
-// Returns the range that has the record after `copy`, or that ends before it and can still grow.
-const LogRange* FindContinuation(const Inventory& inventory, const BaseCopy& copy) {
-  const LogRange* continuation = nullptr;
-  for (const LogRange& range : inventory.GetRanges(copy.partition)) {
-    if (range.timeline != copy.timeline) continue;
-    const Run& first = range.runs.front();
-    if (first.first_lsn() <= copy.position.lsn + 1 &&
-        (!first.has_expired_records() || range.start_timestamp <= GetReplayStart(copy))) {
-      continuation = &range;
-    }
-  }
-  return continuation;
+// A standby copies no metadata, so it could not complete such a row.
+bool HasPartialRow(const storage::Metadata& metadata) {
+  const transaction::MetadataKey prefix(transaction::MetadataKind::kPartialValue);
+  return !storage::ListMetadata(metadata, prefix.view()).empty();
 }
 
 }  // namespace
@@ -53,8 +41,9 @@ Status RenewBaseCopies(const ShardResources& resources, const ArchiveFiles& file
         !inventory.GetRanges(id).empty() &&
         FindContinuation(inventory, latest->second) == &inventory.GetRanges(id).back();
     if (is_current || !is_primary(id)) continue;
-    if (!resources.log->HasLease(id) || copy.position.epoch < copy.timeline) {
-      status.Update(MakeError(errors::kRetryable, "partition {} does not serve", id));
+    if (!resources.log->HasLease(id) || copy.position.epoch < copy.timeline ||
+        HasPartialRow(resources.store->GetMetadata(id))) {
+      status.Update(MakeError(errors::kRetryable, "partition {} cannot be copied now", id));
       continue;
     }
     status.Update(WriteBaseCopy(files.location(), copy, *resources.store, [&](size_t size) {

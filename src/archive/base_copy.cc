@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "archive/log_object.h"
+#include "archive/settings.h"
 #include "base/errors.h"
 #include "replication/partition_scan.h"
 #include "storage/write_batch.h"
@@ -48,6 +49,15 @@ Status DeleteEarlierCopies(const Location& location, const BaseCopy& latest, io:
 }
 
 }  // namespace
+
+uint64_t GetReplayStart(const BaseCopy& copy) {
+  return copy.wall_time - CountMicroseconds(kMaxClockSkew);
+}
+
+const LogRange* FindContinuation(const Inventory& inventory, const BaseCopy& copy) {
+  return inventory.FindContinuation(copy.partition, copy.timeline, copy.position.lsn,
+                                    GetReplayStart(copy));
+}
 
 StatusOr<std::map<PartitionId, BaseCopy>> ListBaseCopies(const Location& location) {
   std::map<PartitionId, BaseCopy> copies;
@@ -91,28 +101,37 @@ Status WriteBaseCopy(const Location& location, const BaseCopy& copy, storage::Ro
   });
 }
 
-StatusOr<storage::Metadata> ReadBaseCopy(const Location& location, const BaseCopy& copy,
-                                         storage::PartitionLoader& loader) {
-  const std::string name = MakeFileName(copy);
-  storage::Metadata metadata;
-  std::unique_ptr<io::File> file;
-  uint64_t offset = 0;
-  Status status = location.RunOnWorker([&](io::Disk& disk) -> Status {
-    TL_ASSIGN_OR_RETURN(file, disk.OpenFile(location.GetPath(name), io::Disk::OpenMode::kExisting));
-    TL_ASSIGN_OR_RETURN(const std::string batch, ReadBlock(*file, offset));
-    storage::VisitMutations(
-        batch, [&](const storage::Mutation& entry) { metadata.emplace(entry.key, entry.value); });
+StatusOr<BaseCopyReader> BaseCopyReader::Open(const Location& location, const BaseCopy& copy) {
+  BaseCopyReader reader(location, MakeFileName(copy));
+  TL_ASSIGN_OR_RETURN(const std::string batch, reader.ReadRows());
+  storage::VisitMutations(batch, [&](const storage::Mutation& entry) {
+    reader.metadata_.emplace(entry.key, entry.value);
+  });
+  return reader;
+}
+
+StatusOr<std::string> BaseCopyReader::ReadRows() {
+  std::string rows;
+  const Status status = location_->RunOnWorker([&](io::Disk& disk) -> Status {
+    if (file_ == nullptr) {
+      TL_ASSIGN_OR_RETURN(file_,
+                          disk.OpenFile(location_->GetPath(name_), io::Disk::OpenMode::kExisting));
+    }
+    TL_ASSIGN_OR_RETURN(rows, ReadBlock(*file_, offset_));
     return OkStatus();
   });
-  for (bool has_rows = true; has_rows && status.ok();) {
-    status = location.RunOnWorker([&](io::Disk&) -> Status {
-      TL_ASSIGN_OR_RETURN(const std::string rows, ReadBlock(*file, offset));
-      has_rows = !rows.empty();
-      return has_rows ? loader.AddRows(rows) : OkStatus();
-    });
+  if (status.ok()) return rows;
+  return MakeError(GetErrorCode(status), "cannot load {}: {}", name_, GetMessage(status));
+}
+
+StatusOr<storage::Metadata> ReadBaseCopy(const Location& location, const BaseCopy& copy,
+                                         storage::PartitionLoader& loader) {
+  TL_ASSIGN_OR_RETURN(BaseCopyReader reader, BaseCopyReader::Open(location, copy));
+  while (true) {
+    TL_ASSIGN_OR_RETURN(const std::string rows, reader.ReadRows());
+    if (rows.empty()) return reader.metadata();
+    TL_RETURN_IF_ERROR(location.RunOnWorker([&](io::Disk&) { return loader.AddRows(rows); }));
   }
-  if (status.ok()) return metadata;
-  return MakeError(GetErrorCode(status), "cannot load {}: {}", name, GetMessage(status));
 }
 
 }  // namespace twinleaf::archive

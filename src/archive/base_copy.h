@@ -6,14 +6,18 @@
 #include <compare>
 #include <cstdint>
 #include <map>
+#include <memory>
+#include <string>
+#include <utility>
 
+#include "archive/inventory.h"
 #include "archive/location.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "storage/row_store.h"
 
 // A base copy is a file with all keys of one partition at one log position. With the later log, it
-// replaces the disks of a lost pair. All functions need a fiber.
+// replaces the disks of a lost pair. The functions with a Location need a fiber.
 namespace twinleaf::archive {
 
 // The name of its file has these fields.
@@ -26,6 +30,11 @@ struct BaseCopy {
   uint64_t wall_time = 0;  // Of the snapshot, in microseconds since 1970.
 };
 
+// Returns a timestamp below that of every object with a record after `copy`.
+uint64_t GetReplayStart(const BaseCopy& copy);
+// Returns the range that continues `copy`. See Inventory::FindContinuation().
+const LogRange* FindContinuation(const Inventory& inventory, const BaseCopy& copy);
+
 // Returns the latest complete copy of each partition that has one.
 StatusOr<std::map<PartitionId, BaseCopy>> ListBaseCopies(const Location& location);
 
@@ -34,8 +43,34 @@ StatusOr<std::map<PartitionId, BaseCopy>> ListBaseCopies(const Location& locatio
 Status WriteBaseCopy(const Location& location, const BaseCopy& copy, storage::RowStore& store,
                      absl::FunctionRef<Status(size_t)> pace);
 
-// Passes the rows of `copy` to `loader`, and returns its metadata. Returns errors::kCorruption if
-// the file is damaged or incomplete.
+// Reads the blocks of a base copy. Returns errors::kCorruption if the file is damaged or
+// incomplete.
+class BaseCopyReader {
+ public:
+  // `location` must outlive the reader.
+  static StatusOr<BaseCopyReader> Open(const Location& location, const BaseCopy& copy);
+
+  const storage::Metadata& metadata() const { return metadata_; }
+
+  // Returns the next rows as a write batch, which is empty at the end.
+  StatusOr<std::string> ReadRows();
+
+  // Of the next block. Another reader of the same copy can continue there.
+  uint64_t offset() const { return offset_; }
+  void set_offset(uint64_t offset) { offset_ = offset; }
+
+ private:
+  BaseCopyReader(const Location& location, std::string name)
+      : location_(&location), name_(std::move(name)) {}
+
+  const Location* location_;
+  std::string name_;
+  std::unique_ptr<io::File> file_;
+  uint64_t offset_ = 0;
+  storage::Metadata metadata_;
+};
+
+// Passes the rows of `copy` to `loader`, and returns its metadata.
 StatusOr<storage::Metadata> ReadBaseCopy(const Location& location, const BaseCopy& copy,
                                          storage::PartitionLoader& loader);
 

@@ -8,6 +8,7 @@
 namespace twinleaf::archive {
 
 Inventory::Inventory(std::vector<Run> runs) {
+  std::erase_if(runs, [](const Run& run) { return run.last_lsn() == 0; });
   std::ranges::sort(runs, {}, [](const Run& run) {
     return std::tuple(run.timeline(), run.first_lsn(), run.last_lsn());
   });
@@ -41,6 +42,18 @@ const LogRange* Inventory::FindRange(PartitionId partition, uint64_t timeline,
                                      uint64_t timestamp) const {
   for (const LogRange& range : std::views::reverse(GetRanges(partition))) {
     if (range.timeline == timeline && range.start_timestamp <= timestamp) return &range;
+  }
+  return nullptr;
+}
+
+const LogRange* Inventory::FindContinuation(PartitionId partition, uint64_t timeline, Lsn lsn,
+                                            uint64_t timestamp) const {
+  for (const LogRange& range : std::views::reverse(GetRanges(partition))) {
+    const Run& first = range.runs.front();
+    if (range.timeline == timeline && first.first_lsn() <= lsn + 1 &&
+        (!first.has_expired_records() || range.start_timestamp <= timestamp)) {
+      return &range;
+    }
   }
   return nullptr;
 }

@@ -39,6 +39,10 @@ class Inventory {
   // Returns the last range of the timeline that starts at or before `timestamp`, or null.
   const LogRange* FindRange(PartitionId partition, uint64_t timeline,
                             uint64_t timestamp = UINT64_MAX) const;
+  // Returns the last range of the timeline that has the record after `lsn`, or that ends before it
+  // and can still grow, or null. No object with a later record may be at or below `timestamp`.
+  const LogRange* FindContinuation(PartitionId partition, uint64_t timeline, Lsn lsn,
+                                   uint64_t timestamp) const;
 
   // Returns the ascending ranges in which none of the partitions has a gap.
   std::vector<TimestampRange> ListCompleteRanges(uint32_t partition_count) const;

@@ -33,6 +33,8 @@ StatusOr<std::string> ReadVerifiedBytes(io::File& file, uint64_t offset, uint64_
   return MakeError(errors::kCorruption, "the bytes at offset {} fail their checksum", offset);
 }
 
+}  // namespace
+
 std::string EncodeBlock(std::string_view bytes) {
   std::string payload;
   ByteWriter(&payload).WriteVarint(bytes.size());
@@ -45,8 +47,6 @@ std::string EncodeBlock(std::string_view bytes) {
   writer.WriteRaw(payload);
   return block;
 }
-
-}  // namespace
 
 void StreamEncoder::AddRecord(PartitionId partition, uint64_t timeline, LogPosition position,
                               std::string_view payload) {

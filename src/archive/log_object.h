@@ -63,8 +63,11 @@ struct LogObject {
 // errors::kCorruption for damage, and errors::kUnsupported for another format version. Blocks.
 StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition);
 
-// These store `bytes` at `offset` as a compressed block with a format version and a checksum, and
-// advance `offset` to its end. They block, and the second fails like ReadLogObject().
+// Returns `bytes` as a compressed block with a format version and a checksum.
+std::string EncodeBlock(std::string_view bytes);
+
+// These store `bytes` at `offset` as such a block, and advance `offset` to its end. They block, and
+// the second fails like ReadLogObject().
 Status WriteBlock(std::string_view bytes, io::File& file, uint64_t& offset);
 StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset);
 

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "ddl/parallel.h"
 #include "ddl/schema_change_log.h"
+#include "ddl/standby/standby_state.h"
 #include "topology/change_log_state.h"
 
 namespace twinleaf::ddl {
@@ -54,6 +55,8 @@ StatusOr<SnapshotPointer> CatalogStore::Synchronize() {
 }
 
 Status CatalogStore::Submit(const catalog::CatalogEditor& editor) {
+  TL_RETURN_IF_ERROR(
+      CheckStandbyAllows(editor.change(), resources_.control_client->GetMap()->state().catalog()));
   topology::MapChange change;
   *change.mutable_catalog() = editor.change();
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, GetSnapshot());

@@ -13,6 +13,7 @@
 #include "execution/maintenance/schema_change.h"
 #include "execution/sequences/sequence_cache.h"
 #include "io/environment.h"
+#include "io/fiber.h"
 #include "planner/planner.h"
 #include "rpc/transport.h"
 #include "topology/control_client.h"
@@ -35,6 +36,11 @@ struct Resources {
   std::function<catalog::CatalogPointer()> get_catalog;
   // Optional. Returns whether a session of any aggregator has or awaits a lock such as LOCK TABLES.
   std::function<bool()> has_session_locks;
+  // Optional. Regularly gets the lag in microseconds on the master of a standby, and otherwise
+  // zero.
+  std::function<void(uint64_t)> report_standby_lag;
+  // SchemaService sets it. See AccessStorage().
+  io::FiberGroup* storage_fibers = nullptr;
 };
 
 // The locks of GET_LOCK() that a connection holds.

@@ -15,6 +15,8 @@
 #include "ddl/jobs/job_runner.h"
 #include "ddl/jobs/row_task.h"
 #include "ddl/parallel.h"
+#include "ddl/standby/recovery_point_recorder.h"
+#include "ddl/standby/standby_controller.h"
 #include "execution/maintenance/schema_version_check.h"
 #include "io/await_callback.h"
 #include "sql/formatter.h"
@@ -177,7 +179,12 @@ SchemaService::SchemaService(Resources resources, bool runs_jobs)
                             : nullptr),
       task_service_(std::make_unique<TaskService>(resources_, *store_, attempts_)),
       cutover_completer_(std::make_unique<CutoverCompleter>(resources_, *store_)),
-      backup_fibers_(resources_.environment.loop) {}
+      backup_fibers_(resources_.environment.loop) {
+  resources_.storage_fibers = &backup_fibers_;
+  if (!runs_jobs) return;
+  recovery_point_recorder_ = std::make_unique<RecoveryPointRecorder>(resources_, *store_);
+  standby_controller_ = std::make_unique<StandbyController>(resources_, *store_, attempts_);
+}
 
 SchemaService::~SchemaService() = default;
 

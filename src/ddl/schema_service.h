@@ -17,6 +17,8 @@ namespace twinleaf::ddl {
 class CatalogStore;
 class JobRunner;
 class CutoverCompleter;
+class RecoveryPointRecorder;
+class StandbyController;
 class TaskService;
 
 // One SQL thread's entry point for schema changes, backups and restores. Create and use it on
@@ -62,6 +64,8 @@ class SchemaService {
   std::unique_ptr<JobRunner> job_runner_;
   std::unique_ptr<TaskService> task_service_;
   std::unique_ptr<CutoverCompleter> cutover_completer_;
+  std::unique_ptr<RecoveryPointRecorder> recovery_point_recorder_;
+  std::unique_ptr<StandbyController> standby_controller_;
   io::FiberGroup backup_fibers_;
 };
 

@@ -58,7 +58,7 @@ Status ApplyCatalogChange(const topology::CatalogChange& change, topology::Catal
   }
   for (const std::string& key : change.deletes()) catalog.mutable_entries()->erase(key);
   for (const auto& [key, value] : change.puts()) (*catalog.mutable_entries())[key] = value;
-  catalog.set_version(catalog.version() + 1);
+  catalog.set_version(std::max(catalog.version() + 1, change.min_version()));
   return OkStatus();
 }
 

@@ -39,6 +39,8 @@ void MetricSet::AddServerMetrics(const aggregator::ServerStatistics& statistics)
                 statistics.binary_log_lag);
   add_histogram("binlog_index_lag_seconds", "The delay of the binary log's index of files.",
                 statistics.binary_log_index_lag);
+  AddGauge("standby_lag_seconds", "On the master of a standby, the age of the applied state.",
+           statistics.standby_lag_microseconds.value() / 1e6);
   AddGauge("binlog_readers", "Connections that read the binary log.",
            statistics.binary_log_reader_count.value());
   for (const auto& [kind, counter] : {std::pair("retryable", &statistics.retryable_error_count),

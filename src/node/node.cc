@@ -57,11 +57,11 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
     // A shard counts only its own scans and prefers its first loop, so each gets another order.
     std::ranges::rotate(scan_environments, scan_environments.begin() + scan_parallelism);
   }
-  OpenJobThreads();
+  OpenJobThreads(options.archive_storage);
   return OkStatus();
 }
 
-void Node::OpenJobThreads() {
+void Node::OpenJobThreads(const archive::StorageOptions& storage) {
   for (uint32_t i = 0; i < jobs::CountJobThreads(agent_->GetShardCount()); ++i) {
     // Clients wait for the row locks of its batches, so it has no lower priority.
     const io::Environment environment =
@@ -71,7 +71,7 @@ void Node::OpenJobThreads() {
     topology::ControlClient* control = agent_->CreateClient(environment);
     coordinators_.push_back(transaction::Coordinator::Create(environment, transport, control));
     leaf_workers_.push_back(std::make_unique<ddl::LeafWorker>(environment, transport, control,
-                                                              coordinators_.back().get()));
+                                                              coordinators_.back().get(), storage));
   }
 }
 

@@ -82,7 +82,7 @@ class Node {
  private:
   topology::ControlClient* CreateControlClient(const io::Environment& environment);
   Status OpenWitness();
-  void OpenJobThreads();
+  void OpenJobThreads(const archive::StorageOptions& storage);
   void OpenClockServer(const transaction::ClockServerOptions& options);
   // On the loop and the transport of shard 0.
   Status OpenWithdrawalRegistry(const io::Environment& environment, rpc::Transport* transport,

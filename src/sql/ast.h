@@ -234,12 +234,16 @@ struct ClusterStatement {
     kReloadTls,          // ALTER INSTANCE RELOAD TLS
     kRotatePasswordKey,  // ALTER INSTANCE ROTATE PASSWORD KEY
     kShowLogArchive,
+    kStartStandby,  // With `location`.
+    kPromoteStandby,
+    kShowStandbyStatus,
   };
 
   Kind kind = Kind::kRebalancePartitions;
   std::vector<std::string> nodes;  // Names, or addresses as "host:port".
   bool is_forced = false;          // A trailing FORCE.
   bool is_explain = false;         // A leading EXPLAIN.
+  std::string location;
 };
 
 struct Statement {

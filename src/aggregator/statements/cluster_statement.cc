@@ -9,6 +9,7 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/log_archive_statement.h"
 #include "aggregator/statements/planned_statement.h"
+#include "aggregator/statements/standby_statement.h"
 #include "base/errors.h"
 #include "io/await_callback.h"
 #include "topology/placement.h"
@@ -175,7 +176,8 @@ void AddLogEnds(const topology::ClusterStatus& status, topology::NodeChange& cha
 }
 
 Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange::Action action,
-                   SqlThread& thread) {
+                   Session& session) {
+  SqlThread& thread = session.thread();
   topology::MapChange change;
   change.mutable_node()->set_action(action);
   change.mutable_node()->set_role(statement.kind == Kind::kRemoveAggregator
@@ -186,7 +188,8 @@ Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange:
   if (statement.is_forced) AddLogEnds(thread.QueryClusterStatus(), *change.mutable_node());
   if (statement.is_forced && action == topology::NodeChange::REMOVE) {
     // The master refuses the change if it needs a base copy that is not listed.
-    const Status status = AddBaseCopies(thread, *change.mutable_node());
+    const Status status = AddBaseCopies(session, *change.mutable_node());
+    TL_RETURN_IF_ERROR(session.CheckInterrupt());
     if (!status.ok()) spdlog::warn("Cannot read the log archive: {}", GetMessage(status));
   }
   return thread.SubmitChange(std::move(change));
@@ -217,18 +220,19 @@ Status ForceElection(SqlThread& thread) {
                    "start the leaves first");
 }
 
-Status SubmitCommand(const sql::ClusterStatement& statement, SqlThread& thread) {
+Status SubmitCommand(const sql::ClusterStatement& statement, Session& session) {
+  SqlThread& thread = session.thread();
   topology::MapChange change;
   switch (statement.kind) {
     case Kind::kAddLeaf:
-      return ChangeNodes(statement, topology::NodeChange::ADD, thread);
+      return ChangeNodes(statement, topology::NodeChange::ADD, session);
     case Kind::kRemoveLeaf:
     case Kind::kRemoveAggregator:
-      return ChangeNodes(statement, topology::NodeChange::REMOVE, thread);
+      return ChangeNodes(statement, topology::NodeChange::REMOVE, session);
     case Kind::kDetachLeaf:
-      return ChangeNodes(statement, topology::NodeChange::DETACH, thread);
+      return ChangeNodes(statement, topology::NodeChange::DETACH, session);
     case Kind::kAttachLeaf:
-      return ChangeNodes(statement, topology::NodeChange::ATTACH, thread);
+      return ChangeNodes(statement, topology::NodeChange::ATTACH, session);
     case Kind::kRebalancePartitions:
       change.mutable_rebalance();
       return thread.SubmitChange(std::move(change));
@@ -241,9 +245,14 @@ Status SubmitCommand(const sql::ClusterStatement& statement, SqlThread& thread) 
     case Kind::kSetAsMaster:
       return statement.is_forced ? ForceElection(thread)
                                  : BecomeMaster(thread, /*is_forced=*/false);
+    case Kind::kStartStandby:
+      return StartStandby(statement.location, session);
+    case Kind::kPromoteStandby:
+      return PromoteStandby(session);
     case Kind::kCheckReplicas:
     case Kind::kReloadTls:
     case Kind::kShowLogArchive:
+    case Kind::kShowStandbyStatus:
     case Kind::kRotatePasswordKey:
       break;
   }
@@ -267,7 +276,7 @@ bool HasRemovalStarted(const sql::ClusterStatement& statement, const topology::C
 Status RunCommand(const sql::ClusterStatement& statement, Session& session) {
   SqlThread& thread = session.thread();
   const topology::ClusterMapPointer before = thread.control().GetMap();
-  Status first_status = SubmitCommand(statement, thread);
+  Status first_status = SubmitCommand(statement, session);
   if (!HasErrorCode(first_status, errors::kOutcomeUnknown) || statement.is_forced) {
     return first_status;
   }
@@ -276,7 +285,7 @@ Status RunCommand(const sql::ClusterStatement& statement, Session& session) {
     Status status = io::AwaitCallback<Status>(
         [&](auto callback) { thread.control().SynchronizeMap(callback); });
     if (status.ok() && !HasRemovalStarted(statement, *before, *thread.control().GetMap())) {
-      status = SubmitCommand(statement, thread);
+      status = SubmitCommand(statement, session);
     }
     if (!HasErrorCode(status, errors::kNoMaster) &&
         !HasErrorCode(status, errors::kOutcomeUnknown)) {
@@ -297,6 +306,7 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
     return MakeUnsupportedError("EXPLAIN of cluster statements other than REBALANCE PARTITIONS");
   }
   if (statement.kind == Kind::kShowLogArchive) return ShowLogArchive(request);
+  if (statement.kind == Kind::kShowStandbyStatus) return ShowStandbyStatus(request);
   TL_RETURN_IF_ERROR(session.transaction().Commit());
   if (statement.kind == Kind::kCheckReplicas) return CheckReplicas(request);
   if (statement.kind == Kind::kReloadTls) return ReloadCertificate(session);
@@ -306,7 +316,8 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),
                session.statement_text());
   if (statement.kind == Kind::kFinalizeUpgrade) return WaitForClusterVersion(session);
-  if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kRemoveAggregator) {
+  if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kRemoveAggregator ||
+      statement.kind == Kind::kStartStandby || statement.kind == Kind::kPromoteStandby) {
     return OkStatus();
   }
   TL_RETURN_IF_ERROR(WaitUntilSettled(statement, *before, session));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "archive/base_copy.h"
@@ -22,6 +23,13 @@ archive::Settings ReadSettings(Session& session) {
 StatusOr<archive::ArchiveFiles> LocateFiles(const archive::Settings& settings, Session& session) {
   return archive::ArchiveFiles::Locate(session.thread().environment(),
                                        session.thread().options().storage, settings);
+}
+
+template <typename Access>
+auto AccessStorage(Session& session, Access access) {
+  return ddl::AccessStorage(
+      session.thread().schema_service().resources(), [&] { return session.CheckInterrupt(); },
+      std::move(access));
 }
 
 Status ChangeSettings(absl::FunctionRef<void(archive::Settings&)> edit, Session& session) {
@@ -87,7 +95,8 @@ Status SetLogArchive(std::string_view location, Session& session) {
     next.set_start_wall_time(archive::CountMicroseconds(environment.clock->GetWallTime()));
     TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, LocateFiles(next, session));
     next.set_location(files.location().name());
-    TL_RETURN_IF_ERROR(files.Initialize(session.thread().control().GetMap()->state().cluster_id()));
+    const uint64_t cluster_id = session.thread().control().GetMap()->state().cluster_id();
+    TL_RETURN_IF_ERROR(AccessStorage(session, [=] { return files.Initialize(cluster_id); }));
   }
   if (next.location() == previous.location()) return OkStatus();
   if (!previous.location().empty()) {
@@ -115,7 +124,8 @@ Status ShowLogArchive(const Request& request) {
   std::vector<Row> rows;
   if (!settings.location().empty()) {
     TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, LocateFiles(settings, session));
-    TL_ASSIGN_OR_RETURN(const archive::Inventory inventory, files.ReadInventory());
+    TL_ASSIGN_OR_RETURN(const archive::Inventory inventory,
+                        AccessStorage(session, [files] { return files.ReadInventory(); }));
     const auto format = [&](uint64_t timestamp) {
       return Value::String(ddl::FormatTimestamp(std::max(timestamp, settings.start_wall_time()),
                                                 session.settings().time_zone));
@@ -128,14 +138,17 @@ Status ShowLogArchive(const Request& request) {
   return request.result.SendTable({"Location", "Start", "End"}, rows);
 }
 
-Status AddBaseCopies(SqlThread& thread, topology::NodeChange& change) {
+Status AddBaseCopies(Session& session, topology::NodeChange& change) {
+  SqlThread& thread = session.thread();
   const std::string name =
       archive::ReadSettings(thread.control().GetMap()->state().catalog()).location();
   if (name.empty()) return OkStatus();
   TL_ASSIGN_OR_RETURN(
       const archive::Location location,
       archive::Location::Resolve(thread.environment(), thread.options().storage, name));
-  TL_ASSIGN_OR_RETURN(const auto copies, archive::ListBaseCopies(location));
+  TL_ASSIGN_OR_RETURN(const auto copies, AccessStorage(session, [location] {
+                        return archive::ListBaseCopies(location);
+                      }));
   for (const auto& [id, copy] : copies) change.add_log_ends()->set_partition_id(id);
   return OkStatus();
 }

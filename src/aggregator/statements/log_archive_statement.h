@@ -19,7 +19,7 @@ Status SetLogArchiveExpiry(uint64_t seconds, Session& session);
 Status ShowLogArchive(const Request& request);
 
 // Tells a FORCE command which partitions the archive can restore.
-Status AddBaseCopies(SqlThread& thread, topology::NodeChange& change);
+Status AddBaseCopies(Session& session, topology::NodeChange& change);
 
 }  // namespace twinleaf::aggregator
 

@@ -4,25 +4,50 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "archive/archive_files.h"
 #include "base/status.h"
 #include "ddl/context.h"
+#include "ddl/parallel.h"
+#include "io/fiber.h"
 
-// An aggregator's use of the log archive, which the leaves write.
+// An aggregator's use of the log archive, which the leaves write. The functions that wait need a
+// fiber.
 namespace twinleaf::ddl {
 
+// Returns the result of `access`, which uses the storage, or an earlier error of `check_interrupt`.
+// Nothing interrupts a call of stalled storage, so `access` can outlast the caller and must own all
+// that it uses.
+template <typename Access>
+auto AccessStorage(const Resources& resources, absl::FunctionRef<Status()> check_interrupt,
+                   Access access) -> decltype(access()) {
+  struct State {
+    io::FiberEvent event;
+    std::optional<decltype(access())> result;
+  };
+  const auto state = std::make_shared<State>();
+  resources.storage_fibers->Start([state, access = std::move(access)] {
+    state->result = access();
+    state->event.Notify();
+  });
+  io::Timer timer(resources.environment.loop);
+  timer.StartPeriodic(kRetryDelay, [state] { state->event.Notify(); });
+  for (state->event.Wait(); !state->result; state->event.Wait()) {
+    TL_RETURN_IF_ERROR(check_interrupt());
+  }
+  return *std::move(state->result);
+}
+
 // Reads the inventory until `is_sufficient` accepts it, or for about twice the time of a failover,
-// and returns the last one. Needs a fiber.
+// and returns the last one.
 StatusOr<archive::Inventory> WaitForInventory(
     const Resources& resources, const archive::ArchiveFiles& files,
     absl::FunctionRef<Status()> check_interrupt,
     absl::FunctionRef<bool(const archive::Inventory&)> is_sufficient);
-
-// Waits until the archive, if there is one, has every partition's log up to the present. Fails
-// after the timeout of WaitForInventory().
-Status WaitUntilArchived(const Resources& resources, absl::FunctionRef<Status()> check_interrupt);
 
 // Returns a commit timestamp as a DATETIME(6) of `time_zone`.
 std::string FormatTimestamp(uint64_t timestamp, const TimeZone& time_zone);

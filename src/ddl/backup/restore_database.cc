@@ -2,11 +2,13 @@
 #include <iterator>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "archive/archive_pin.h"
 #include "base/errors.h"
 #include "ddl/backup/backup.h"
 #include "ddl/backup/log_archive.h"
@@ -150,6 +152,7 @@ class Restorer {
     if (statement_.replays_log) {
       *context_.mutable_archive_position() = manifest.archive_position();
       TL_RETURN_IF_ERROR(LocateRestorePoint(statement_.until, job_, context_, tasks_, result_));
+      TL_RETURN_IF_ERROR(PinLog(manifest.archive_position()));
     }
     TL_ASSIGN_OR_RETURN(const std::vector<TaskReport> reports,
                         RunTasks(BackupTask::VERIFY,
@@ -175,6 +178,16 @@ class Restorer {
       }
     }
     context_.MergeFrom(MakeTaskContext(files_, source_));
+    return OkStatus();
+  }
+
+  Status PinLog(const ArchivePosition& position) {
+    const Resources& resources = job_.resources();
+    TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files,
+                        archive::ArchiveFiles::Locate(resources.environment, resources.storage,
+                                                      position.settings()));
+    pin_.emplace(resources.environment, *resources.storage_fibers, files,
+                 position.start_timestamp());
     return OkStatus();
   }
 
@@ -330,6 +343,7 @@ class Restorer {
   catalog::Database source_;  // With only the tables that are restored.
   std::map<TableId, catalog::TablePointer> source_tables_;
   TaskContext context_;
+  std::optional<archive::ArchivePin> pin_;
   std::vector<Table> hidden_tables_;  // In the order of the context's tables.
   // The index of a table in that order, and the name of a unique key that its rows violate.
   std::set<std::pair<size_t, std::string>> violated_keys_;

@@ -7,7 +7,7 @@
 
 #include "access/retry_reason.h"
 #include "base/errors.h"
-#include "ddl/backup/log_archive.h"
+#include "ddl/backup/export_barrier.h"
 #include "ddl/jobs/cutover_completer.h"
 #include "ddl/jobs/leaf_worker.h"
 #include "ddl/jobs/row_task.h"
@@ -29,6 +29,7 @@ constexpr Duration kMinTableLockTimeout = 100ms;
 constexpr Duration kMaxTableLockTimeout = 20s;
 constexpr uint32_t kMaxTakeoverCount = 5;
 constexpr Duration kPersistentErrorTimeout = 15s;
+constexpr Duration kExportRetryDelay = 1s;
 
 // Returns whether two states of one job are at the same task of the same step.
 bool IsSameTask(const Job& left, const Job& right) {
@@ -187,7 +188,8 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
     }
     // A task's cursors exist only once its step has been fenced.
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(RaiseTableBarriers(job.steps(0)));
-    if (step.ends_under_table_lock()) WaitForArchivedRows(job, *table);
+    if (step.ends_under_table_lock()) TL_RETURN_IF_ERROR(ExportMovedRows(*table, next_job));
+    TL_RETURN_IF_ERROR(ExportLoadedRows(job));
     if (!job.steps(0).tasks().empty()) {
       // Only work on rows can stop a master, so one that stops during the waits above is not
       // counted.
@@ -237,14 +239,40 @@ Status JobRunner::CheckTask(const Job& job) {
   return MakeChangedJobError(job.id());
 }
 
-void JobRunner::WaitForArchivedRows(const Job& job, const catalog::Table& table) {
-  if (table.is_reference || FindNewPrimaryIndex(table) == nullptr) return;
-  const Status status = WaitUntilArchived(resources_, [&] { return CheckTask(job); });
-  // An outage of the archive's storage must not stop schema changes.
-  if (!status.ok()) {
-    spdlog::warn("Schema job {} stops waiting for the log archive: {}", job.id(),
-                 GetMessage(status));
+Status JobRunner::ExportMovedRows(const catalog::Table& table, Job& job) {
+  if (table.is_reference || FindNewPrimaryIndex(table) == nullptr) return OkStatus();
+  const StatusOr<uint64_t> timestamp =
+      WaitForExport(resources_, kPersistentErrorTimeout, [&] { return CheckTask(job); });
+  if (timestamp.ok()) {
+    if (job.has_rewrite()) job.mutable_rewrite()->set_archived_timestamp(*timestamp);
+    return OkStatus();
   }
+  TL_RETURN_IF_ERROR(CheckTask(job));
+  Status error = MakeError(errors::kRetryable, "The job waits for the log archive: {}",
+                           GetMessage(timestamp.status()));
+  if (job.step_error().empty()) {
+    TL_RETURN_IF_ERROR(store_.UpdateJob(job.id(), [&](Job stored_job, JobEditor& editor) {
+      if (!IsSameTask(stored_job, job)) return MakeChangedJobError(job.id());
+      stored_job.set_step_error(EncodeStatus(error));
+      editor.PutJob(std::move(stored_job));
+      return OkStatus();
+    }));
+  }
+  io::SleepFiber(kExportRetryDelay);
+  return error;
+}
+
+Status JobRunner::ExportLoadedRows(const Job& job) {
+  const auto ingests_runs = [](const TableChange& change) {
+    return !change.ingested_load_ids().empty();
+  };
+  // The repair after FORCE completes the entries of a sorted index build.
+  if (job.has_loss_epoch_sum() || std::ranges::none_of(job.steps(0).tables(), ingests_runs) ||
+      TryExportLoad(resources_, [&] { return CheckTask(job); })) {
+    return OkStatus();
+  }
+  // If a pair was lost meanwhile, this step must last until its successor has ingested the runs.
+  return RaiseTableBarriers(job.steps(0));
 }
 
 // New transactions queue behind a request for the lock. So it first waits out the open ones without

@@ -40,9 +40,11 @@ class JobRunner {
   Status RaiseTableBarriers(const Step& step);
   // Fails if `job` has left its current task.
   Status CheckTask(const Job& job);
-  // If `job` moves the rows to a new primary index, waits for a limited time until the log archive
-  // has that index. A pair that is restored without it would need the former rows of all pairs.
-  void WaitForArchivedRows(const Job& job, const catalog::Table& table);
+  // If `job` moves the rows to a new primary index, this is retryable until the log archive has
+  // that index. A pair that is restored without it would need the former rows of all pairs.
+  Status ExportMovedRows(const catalog::Table& table, Job& job);
+  // If the fences of the current step have ingested a load, waits briefly for the log archive.
+  Status ExportLoadedRows(const Job& job);
   // Takes the lock of the job's `table`, which delays its writers.
   StatusOr<execution::ExclusiveTableLock> LockTable(const Job& job, const catalog::Table& table);
   // Runs the current task for a limited time, and updates the cursors of `job`.

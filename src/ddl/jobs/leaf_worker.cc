@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "ddl/jobs/row_task.h"
+#include "ddl/standby/partition_applier.h"
 #include "jobs/job_threads.h"
 
 namespace twinleaf::ddl {
@@ -20,9 +21,11 @@ constexpr uint32_t kMaxCursorCount = 512;
 }  // namespace
 
 LeafWorker::LeafWorker(const io::Environment& environment, rpc::Transport* transport,
-                       topology::ControlClient* control, access::DataClient* data_client)
+                       topology::ControlClient* control, access::DataClient* data_client,
+                       const archive::StorageOptions& storage)
     : sequences_(environment.clock),
-      resources_{environment, data_client, control, &sequences_},
+      load_stages_(environment, transport, control),
+      resources_{environment, data_client, control, &sequences_, storage, transport, &load_stages_},
       catalog_timer_(environment.loop),
       tasks_(environment, transport, control),
       view_maintainer_(resources_, transport->GetLocalEndpoint()) {
@@ -31,6 +34,7 @@ LeafWorker::LeafWorker(const io::Environment& environment, rpc::Transport* trans
       [this](const TaskSlice& slice, const jobs::Attempt& attempt, Cursor& cursor) {
         return RunSlice(slice, attempt, cursor);
       });
+  ServeStandbyTasks(resources_, tasks_);
 }
 
 Status LeafWorker::RunSlice(const TaskSlice& slice, const jobs::Attempt& attempt, Cursor& cursor) {

@@ -9,6 +9,7 @@
 #include "ddl/context.h"
 #include "ddl/jobs/task_executor.h"
 #include "ddl/jobs/view_maintenance.h"
+#include "ddl/load/load_stage_client.h"
 #include "execution/sequences/sequence_cache.h"
 #include "jobs/task_service.h"
 
@@ -20,13 +21,15 @@ class LeafWorker {
  public:
   // The objects that are pointed to must outlive the worker.
   LeafWorker(const io::Environment& environment, rpc::Transport* transport,
-             topology::ControlClient* control, access::DataClient* data_client);
+             topology::ControlClient* control, access::DataClient* data_client,
+             const archive::StorageOptions& storage);
 
  private:
   Status RunSlice(const TaskSlice& slice, const jobs::Attempt& attempt, Cursor& cursor);
   StatusOr<catalog::CatalogPointer> GetCatalog();
 
   execution::SequenceCache sequences_;
+  LoadStageClient load_stages_;
   const Resources resources_;
   uint64_t loss_epoch_sum_ = 0;
   // Decoded only while there are tasks.

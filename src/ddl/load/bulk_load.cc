@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "ddl/backup/export_barrier.h"
 #include "ddl/backup/owned_job.h"
 #include "ddl/jobs/task_executor.h"
 #include "ddl/load/load_stage_client.h"
@@ -175,7 +176,11 @@ Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t e
     return OkStatus();
   };
   TL_RETURN_IF_ERROR(RunInEachPartition(resources, SIZE_MAX, build_partition));
-  if (entry_count == expected_entry_count) return OkStatus();
+  if (entry_count == expected_entry_count) {
+    // A pair that is restored with its runs can still ingest them.
+    TryExportLoad(resources, check_running);
+    return OkStatus();
+  }
   return MakeError(
       errors::kInternal,
       "No row was loaded, because the leaves have {} rows and index entries, expected {}",

@@ -70,6 +70,7 @@ LossSummary SummarizeLoss(const DataLossReport& report) {
   std::set<PartitionId> partition_ids;
   for (const DataLossReport::Interval& interval : report.intervals()) {
     partition_ids.insert(interval.partition_id());
+    loss.begin_timestamp = std::min(loss.begin_timestamp, interval.begin_timestamp());
     loss.begin_microseconds = std::min(loss.begin_microseconds, interval.begin_microseconds());
     loss.end_microseconds = std::max(loss.end_microseconds, interval.end_microseconds());
   }

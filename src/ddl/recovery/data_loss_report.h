@@ -30,6 +30,7 @@ struct LossSummary {
   // Since 1970. The first is zero if any earlier write may be lost.
   int64_t begin_microseconds = 0;
   int64_t end_microseconds = 0;
+  uint64_t begin_timestamp = UINT64_MAX;  // No commit at or below it is lost.
 };
 LossSummary SummarizeLoss(const DataLossReport& report);
 

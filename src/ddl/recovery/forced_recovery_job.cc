@@ -218,7 +218,7 @@ Status ForcedRecoveryJob::RepairTables() {
   const auto& repaired_ids = map->state().repaired_table_ids();
   TL_ASSIGN_OR_RETURN(const DataLossReport report,
                       DataLossReporter(resources_, store_, map->state()).ReadReport());
-  const WallTime loss_time(std::chrono::microseconds(SummarizeLoss(report).begin_microseconds));
+  const LossSummary loss = SummarizeLoss(report);
   TL_RETURN_IF_ERROR(CancelUndecidedJobs());
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   topology::RepairProgress progress;
@@ -237,7 +237,7 @@ Status ForcedRecoveryJob::RepairTables() {
   }
   const auto repair_table = [&](size_t index) -> Status {
     const catalog::Table& table = *tables[index];
-    const Status status = RepairCurrentTable(table.id, map->state(), loss_time);
+    const Status status = RepairCurrentTable(table.id, map->state(), loss);
     TL_RETURN_IF_ERROR(CheckRepair(map->state()));
     if (status.ok()) {
       table_ids.insert(table.id);
@@ -343,7 +343,7 @@ Status ForcedRecoveryJob::CancelUndecidedJobs() {
 }
 
 Status ForcedRecoveryJob::RepairCurrentTable(TableId id, const topology::ClusterState& state,
-                                             WallTime loss_time) {
+                                             const LossSummary& loss) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const catalog::TablePointer table = snapshot->catalog->FindTable(id);
   if (table == nullptr) return OkStatus();
@@ -364,7 +364,7 @@ Status ForcedRecoveryJob::RepairCurrentTable(TableId id, const topology::Cluster
     }
   }
   TL_ASSIGN_OR_RETURN(const RepairResult result,
-                      RepairTable(resources_, store_, state, snapshot->jobs, loss_time, *table,
+                      RepairTable(resources_, store_, state, snapshot->jobs, loss, *table,
                                   &large_scan_count_, [&] { return CheckRepair(state); }));
   if (result.has_uncertain_moves) {
     TL_RETURN_IF_ERROR(DataLossReporter(resources_, store_, state).RecordUncertainMoves(*table));

@@ -11,6 +11,7 @@
 #include "base/weak_pointer.h"
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
+#include "ddl/recovery/data_loss_report.h"
 #include "io/fiber.h"
 
 namespace twinleaf::ddl {
@@ -63,7 +64,8 @@ class ForcedRecoveryJob {
   // Their progress in the unrepaired partitions may be lost.
   Status CancelUndecidedJobs();
   // These two add to `warnings_`.
-  Status RepairCurrentTable(TableId id, const topology::ClusterState& state, WallTime loss_time);
+  Status RepairCurrentTable(TableId id, const topology::ClusterState& state,
+                            const LossSummary& loss);
   Status ValidateTables();
   // Also reports and clears `warnings_`.
   Status SubmitProgress(topology::RepairProgress progress);

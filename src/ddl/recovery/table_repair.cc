@@ -74,7 +74,7 @@ class TableRepair {
     }
   }
 
-  StatusOr<RepairResult> Run(const JobMap& jobs, WallTime loss_time) {
+  StatusOr<RepairResult> Run(const JobMap& jobs, const LossSummary& loss) {
     TL_RETURN_IF_ERROR(LoadRewrites(jobs));
     TL_RETURN_IF_ERROR(ReplayMoves());
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
@@ -84,7 +84,7 @@ class TableRepair {
       if (!FindSequenceColumn(numbering)) TL_RETURN_IF_ERROR(FindUnusedNumbers(numbering));
     }
     for (size_t i = 0; i < key_rewrites_.size(); ++i) {
-      TL_RETURN_IF_ERROR(FindMissingPartitions(key_rewrites_[i], loss_time));
+      TL_RETURN_IF_ERROR(FindMissingPartitions(key_rewrites_[i], loss));
       TL_RETURN_IF_ERROR(RepeatKeyRewrite(key_rewrites_[i], i + 1 < key_rewrites_.size()
                                                                 ? *key_rewrites_[i + 1].definition
                                                                 : table_));
@@ -105,7 +105,7 @@ class TableRepair {
       TL_RETURN_IF_ERROR(client_.RaiseTableBarrier({table_.id, version}, obsolete_ranges_));
     }
     TL_ASSIGN_OR_RETURN(std::vector<std::string> warnings, ListWarnings());
-    TL_ASSIGN_OR_RETURN(const bool lacks_records, LacksKeyChangeRecords(loss_time));
+    TL_ASSIGN_OR_RETURN(const bool lacks_records, LacksKeyChangeRecords(loss));
     return RepairResult{std::move(violated_index_ids_),
                         lacks_records || LacksFormerRows() || MayLackMoveRecords(),
                         std::move(warnings)};
@@ -117,7 +117,7 @@ class TableRepair {
     catalog::TablePointer definition;
     // No copy was stale when writers ceased to maintain the former rows.
     bool has_reached_all_copies = false;
-    WallTime end_time = WallTime::max();       // Of the job.
+    int64_t end_microseconds = INT64_MAX;      // Of the job.
     std::set<PartitionId> missing_partitions;  // They may lack rows of the new index.
   };
 
@@ -274,10 +274,7 @@ class TableRepair {
       continue_key_rewrites(*definition);
       key_rewrites_.push_back({&job.rewrite(), definition,
                                job.steps_size() <= 1 && job.rewrite().stale_partitions().empty()});
-      if (HasEnded(job)) {
-        key_rewrites_.back().end_time =
-            WallTime(std::chrono::microseconds(job.end_time_microseconds()));
-      }
+      if (HasEnded(job)) key_rewrites_.back().end_microseconds = job.end_time_microseconds();
       if (HasEnded(job) && !job.rewrite().retains_former_rows()) {
         obsolete_ranges_.push_back(execution::GetStorageRange(definition->GetPrimaryIndex().id));
       }
@@ -415,15 +412,17 @@ class TableRepair {
   }
 
   // The map does not show what an old disk lacks, but that disk's fence of the table does.
-  Status FindMissingPartitions(KeyRewrite& change, WallTime loss_time) const {
+  Status FindMissingPartitions(KeyRewrite& change, const LossSummary& loss) const {
+    const uint64_t archived_timestamp = change.rewrite->archived_timestamp();
+    if (archived_timestamp != 0 && archived_timestamp <= loss.begin_timestamp) return OkStatus();
     const catalog::Table building_table{.id = table_.id, .version = GetBuildVersion(change)};
     for (const PartitionId id : unrepaired_partitions_) {
       const topology::Partition& partition = state_.partitions(static_cast<int>(id));
       const bool was_stale = GetUnrepairedEpoch(id) < partition.loss_epoch();
       // Records of the witnesses or of the log archive can have given the job to a stale copy.
       const bool was_extended = partition.loss_point().last_epoch() >= GetUnrepairedEpoch(id);
-      const bool may_have_whole_job =
-          loss_time > change.end_time && (was_extended || change.has_reached_all_copies);
+      const bool may_have_whole_job = loss.begin_microseconds > change.end_microseconds &&
+                                      (was_extended || change.has_reached_all_copies);
       if (may_have_whole_job || (was_stale && change.has_reached_all_copies) ||
           !MayHaveMissedRewrite(*change.rewrite, state_, id)) {
         RepairTransaction probe(client_, building_table);
@@ -696,16 +695,16 @@ class TableRepair {
     return OkStatus();
   }
 
-  // Returns whether rows may have moved after `loss_time` without records, or with expired ones.
-  StatusOr<bool> LacksKeyChangeRecords(WallTime loss_time) const {
+  // Returns whether rows may have moved in the interval of `loss` without records, or with expired
+  // ones.
+  StatusOr<bool> LacksKeyChangeRecords(const LossSummary& loss) const {
     TL_ASSIGN_OR_RETURN(const uint64_t counter, client_.ReadLocalMapCounter(primary_.index().id));
     if (counter == 0 || counter >= access::kHasUnrecordedMoves) return counter != 0;
     bool has_expired_records = false;
     const auto test_expiry = [&](const Entries& marks, RepairTransaction&) -> Status {
       for (const StoredEntry& mark : marks) {
         TL_ASSIGN_OR_RETURN(const auto record, execution::KeyChangeRecord::Decode(mark.value));
-        has_expired_records |= std::cmp_greater(
-            record.timestamp, loss_time.time_since_epoch() / std::chrono::microseconds(1));
+        has_expired_records |= std::cmp_greater(record.timestamp, loss.begin_microseconds);
       }
       return OkStatus();
     };
@@ -797,11 +796,11 @@ bool AreAllPartitionsServing(const topology::ClusterState& state) {
 
 StatusOr<RepairResult> RepairTable(const Resources& resources, CatalogStore& store,
                                    const topology::ClusterState& state, const JobMap& jobs,
-                                   WallTime loss_time, const catalog::Table& table,
+                                   const LossSummary& loss, const catalog::Table& table,
                                    size_t* large_scan_count,
                                    absl::FunctionRef<Status()> check_cancellation) {
   return TableRepair(resources, store, state, table, large_scan_count, check_cancellation)
-      .Run(jobs, loss_time);
+      .Run(jobs, loss);
 }
 
 }  // namespace twinleaf::ddl

@@ -11,6 +11,7 @@
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
 #include "ddl/jobs/job.h"
+#include "ddl/recovery/data_loss_report.h"
 
 namespace twinleaf::ddl {
 
@@ -28,14 +29,14 @@ bool AreAllPartitionsServing(const topology::ClusterState& state);
 // Makes the stored entries of `table` agree with its definition and with each other, after FORCE
 // has taken back the partitions that `state` shows as unrepaired. No client can use those, so none
 // changes an entry that depends on them. Repeating any part is harmless. The partitions have lost
-// no write before `loss_time`.
+// no write before the interval of `loss`.
 //
 // Waits for unavailable partitions and for locks, until `check_cancellation` fails or the table
 // changes. Must be called on a fiber. Concurrent calls share `*large_scan_count`, which bounds
 // their memory.
 StatusOr<RepairResult> RepairTable(const Resources& resources, CatalogStore& store,
                                    const topology::ClusterState& state, const JobMap& jobs,
-                                   WallTime loss_time, const catalog::Table& table,
+                                   const LossSummary& loss, const catalog::Table& table,
                                    size_t* large_scan_count,
                                    absl::FunctionRef<Status()> check_cancellation);
 

@@ -42,8 +42,8 @@ bool PlaceMove(bool is_replacement, EntryWriter& entries, RowMove& move) {
   }
   if (!source || move.source == move.target) return false;
   move.timestamp = source->timestamp;
-  return is_source_stale ||
-         (target && (!is_replacement || move.source.partition == move.target.partition));
+  return is_source_stale || (target && (!is_replacement || source->is_archived ||
+                                        move.source.partition == move.target.partition));
 }
 
 // Returns nothing if `row` is known to have no entry in `codec`.

@@ -133,6 +133,9 @@ constexpr ClusterCommand kClusterCommands[] = {
     {"ALTER INSTANCE RELOAD TLS", ClusterStatement::Kind::kReloadTls},
     {"ALTER INSTANCE ROTATE PASSWORD KEY", ClusterStatement::Kind::kRotatePasswordKey},
     {"SHOW LOG ARCHIVE", ClusterStatement::Kind::kShowLogArchive},
+    {"START STANDBY FROM", ClusterStatement::Kind::kStartStandby},
+    {"PROMOTE STANDBY", ClusterStatement::Kind::kPromoteStandby},
+    {"SHOW STANDBY STATUS", ClusterStatement::Kind::kShowStandbyStatus},
 };
 
 }  // namespace
@@ -184,6 +187,9 @@ std::optional<ClusterStatement> AcceptClusterStatement(TokenStream& tokens) {
     tokens.Expect(command.phrase);
     ClusterStatement statement{.kind = command.kind, .is_explain = is_explain};
     if (command.takes_nodes) statement.nodes = ReadList(tokens, ReadNodeName);
+    if (command.kind == ClusterStatement::Kind::kStartStandby) {
+      statement.location = tokens.ReadString();
+    }
     statement.is_forced = tokens.Accept("FORCE");
     return statement;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <utility>
 
 #include "topology/change_log_state.h"
 #include "transaction/coordinator/map_counter.h"
@@ -17,13 +18,22 @@ namespace {
 // Each raise is a new version of the catalog.
 constexpr Duration kCounterRaisePeriod = std::chrono::milliseconds(500);
 
+SchemaVersionBarrier MakeBarrier(access::TableVersion minimum,
+                                 std::span<const KeyRange> obsolete_ranges) {
+  SchemaVersionBarrier message{.minimum = minimum};
+  for (const KeyRange& range : obsolete_ranges) {
+    message.obsolete_ranges.push_back({range.begin, range.end});
+  }
+  return message;
+}
+
 class RoutingCoordinator final : public Coordinator {
  public:
   RoutingCoordinator(const io::Environment& environment, rpc::Transport* transport,
                      topology::ControlClient* control)
       : control_(control), router_(environment, transport, control) {
-    ObserveSchemaChanges();
-    control->AddMapListener([this] { ObserveSchemaChanges(); });
+    ObserveChangeLogState();
+    control->AddMapListener([this] { ObserveChangeLogState(); });
   }
 
   uint32_t GetPartitionCount() const override { return router_.partition_count(); }
@@ -36,11 +46,16 @@ class RoutingCoordinator final : public Coordinator {
 
   Status RaiseTableBarrier(access::TableVersion minimum,
                            std::span<const KeyRange> obsolete_ranges) override {
-    SchemaVersionBarrier message{.minimum = minimum};
-    for (const KeyRange& range : obsolete_ranges) {
-      message.obsolete_ranges.push_back({range.begin, range.end});
-    }
+    SchemaVersionBarrier message = MakeBarrier(minimum, obsolete_ranges);
     return RaiseBarrierInAllPartitions(message);
+  }
+
+  Status RaisePartitionBarrier(PartitionId partition, access::TableVersion minimum,
+                               std::span<const KeyRange> obsolete_ranges,
+                               access::LoadId load_id) override {
+    SchemaVersionBarrier message = MakeBarrier(minimum, obsolete_ranges);
+    message.ingested_load_id = load_id;
+    return RaiseBarrier(message, {partition});
   }
 
   Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override {
@@ -89,16 +104,20 @@ class RoutingCoordinator final : public Coordinator {
   }
 
  private:
-  // Orders the transactions that use a definition after its change in the log.
-  void ObserveSchemaChanges() {
-    const topology::CatalogState& catalog = control_->GetMap()->state().catalog();
-    router_.clock().ObserveTimestamp(
-        std::min(ReadChangeLogState(catalog).min_timestamp(), kMaxTimestamp));
+  void ObserveChangeLogState() {
+    const auto state = ReadChangeLogState(control_->GetMap()->state().catalog());
+    // Orders the transactions that use a definition after its change in the log.
+    router_.clock().ObserveTimestamp(std::min(state.min_timestamp(), kMaxTimestamp));
+    move_record_placer_.set_is_archived(state.is_archived());
   }
 
   Status RaiseBarrierInAllPartitions(SchemaVersionBarrier& message) {
     List<PartitionId> partitions;
     for (PartitionId id = 0; id < router_.partition_count(); ++id) partitions.push_back(id);
+    return RaiseBarrier(message, std::move(partitions));
+  }
+
+  Status RaiseBarrier(SchemaVersionBarrier& message, List<PartitionId> partitions) {
     for (RetryState retry;;) {
       TL_ASSIGN_OR_RETURN(partitions, SendSchemaBarriers(message, partitions));
       if (partitions.empty()) return OkStatus();
@@ -140,7 +159,7 @@ class RoutingCoordinator final : public Coordinator {
   topology::ControlClient* control_;
   Router router_;
   recovery::RecoveryCoordinator forced_recovery_{&router_.recovery_client()};
-  const MoveRecordPlacer move_record_placer_{&router_, control_, this};
+  MoveRecordPlacer move_record_placer_{&router_, control_, this};
   std::map<uint32_t, uint64_t> pending_counters_;
   io::FiberGroup fibers_{router_.environment().loop};
 };

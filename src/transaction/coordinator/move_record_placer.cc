@@ -19,7 +19,7 @@ std::optional<access::MoveRecordPlacement> MoveRecordPlacer::PlaceRecord(Partiti
     if (client_->ReadLocalMapCounter(id).value_or(1) == 0) client_->RaiseMapCounterLater(id, 1);
   }
   return access::MoveRecordPlacement{holder.value_or(partition), state.epoch(),
-                                     router_->clock().CreateTimestamp()};
+                                     router_->clock().CreateTimestamp(), is_archived_};
 }
 
 void MoveRecordPlacer::ReportUnrecordedMove(uint32_t index_id) const {

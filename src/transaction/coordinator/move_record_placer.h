@@ -21,12 +21,15 @@ class MoveRecordPlacer {
                                                          uint32_t index_id) const;
   void ReportUnrecordedMove(uint32_t index_id) const;
 
+  void set_is_archived(bool is_archived) { is_archived_ = is_archived; }
+
  private:
   std::optional<PartitionId> ChooseHolder(PartitionId partition) const;
 
   Router* router_;
   const topology::ControlClient* control_;
   access::DataClient* client_;
+  bool is_archived_ = false;
 };
 
 }  // namespace twinleaf::transaction

@@ -4,6 +4,7 @@ import random
 import re
 import signal
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.cluster.harness import HOST, Marketplace, create_large_table, query, wait_until
 from tests.cluster.operations.test_backup import get_error
@@ -31,6 +32,16 @@ def sum_metric(cluster, name):
         with urllib.request.urlopen(f"http://{HOST}:{port}/metrics") as response:
             total += float(re.search(rf"(?m)^twinleaf_{name} (.*)$", response.read().decode())[1])
     return total
+
+
+def kill_statement(cluster, statement):
+    """Returns the error of `statement`, which must not end by itself."""
+    with cluster.connect() as killer, cluster.connect() as victim, ThreadPoolExecutor() as pool:
+        error = pool.submit(get_error, victim, statement)
+        sql = f"SELECT info FROM information_schema.processlist WHERE id = {victim.thread_id()}"
+        wait_until(lambda: query(killer, sql)[0][0], "the statement to start")
+        query(killer, f"KILL QUERY {victim.thread_id()}")
+        return error.result()
 
 
 def test_new_cluster_restores_moments_of_a_loaded_and_failing_one(s3_server, start_cluster):
@@ -82,6 +93,8 @@ def test_stalled_s3_server_delays_no_write_and_loses_nothing(s3_server, start_cl
         s3_server.process.send_signal(signal.SIGSTOP)
         wait_until(lambda: sum_metric(cluster, "log_archive_lag_seconds") > 3, "the lag to grow")
         query(connection, "UPDATE d.t SET data = CONCAT(data, id)")
+        for statement in ("SHOW LOG ARCHIVE", "SET GLOBAL log_archive = ''"):
+            assert kill_statement(cluster, statement)[0] == 1317
         s3_server.stop()
         wait_until(lambda: sum_metric(cluster, "log_archive_failures_total"), "a failed upload")
         query(connection, "DELETE FROM d.t WHERE id = 1")

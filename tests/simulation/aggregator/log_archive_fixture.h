@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <chrono>
 #include <map>
 #include <memory>
@@ -10,8 +11,11 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
+#include "catalog/catalog.h"
 #include "tests/simulation/aggregator/cluster_fixture.h"
+#include "tests/simulation/harness/stored_entries.h"
 #include "tests/support/simulated_io/simulated_bucket.h"
 
 namespace twinleaf::aggregator {
@@ -47,6 +51,7 @@ class LogArchiveFixture : public ClusterFixture {
         transfer_fibers_->Start([this, index, max_pause] { RunTransfers(index, max_pause); });
       }
     });
+    EXPECT_TRUE(cluster_->WaitUntil([this] { return transfer_fibers_->size() != 0; }));
   }
 
   void StopTransfers() {
@@ -60,6 +65,56 @@ class LogArchiveFixture : public ClusterFixture {
         "SELECT id FROM {0}.accounts a WHERE balance <> (SELECT COALESCE(SUM(amount * ((target = "
         "a.id) - (source = a.id))), 0) FROM {0}.transfers)",
         database));
+  }
+
+  // Returns the columns, the indexes and the rows of all tables and views.
+  std::string DumpDatabase(std::string_view database) {
+    std::string dump;
+    for (const char* source : {"column_type FROM information_schema.columns",
+                               "index_name FROM information_schema.statistics"}) {
+      dump += Query(fmt::format(
+          "SELECT table_name, column_name, {} WHERE table_schema = '{}' ORDER BY 1, 2, 3", source,
+          database));
+    }
+    Query(fmt::format("SHOW TABLES FROM {}", database));
+    for (const TestClient::TextRow& row : std::vector(client_->rows().value())) {
+      const std::string rows =
+          Query(fmt::format("SELECT * FROM {}.{} ORDER BY 1", database, row[0].value()));
+      dump += fmt::format(" {} rows, hash {}", client_->rows().value().size(),
+                          std::hash<std::string>()(rows));
+    }
+    return dump;
+  }
+
+  // Returns a statement that is large enough to load the ids below 1,000 through sorted runs.
+  std::string PrepareLoad(std::string_view table) {
+    std::string file;
+    for (int id = 0; id < 1000; ++id) file += fmt::format("{}\t{:20000}\n", id, id);
+    client_->SetLocalFile(file);
+    return fmt::format("LOAD DATA LOCAL INFILE 'f' INTO TABLE {} (id, @text)", table);
+  }
+
+  // Returns the sorted paths that contain `text`.
+  std::vector<std::string> ListArchiveFiles(std::string_view text) {
+    std::vector<std::string> paths = bucket_->disk().ListFiles();
+    std::erase_if(paths, [&](const auto& path) { return path.find(text) == std::string::npos; });
+    std::ranges::sort(paths);
+    return paths;
+  }
+
+  void WaitForBaseCopies() {
+    ASSERT_TRUE(cluster_->WaitUntil([this] {
+      return ListArchiveFiles("/copy-").size() == cluster_->options().partition_count;
+    }));
+    cluster_->RunFor(std::chrono::milliseconds(100));
+  }
+
+  void ExpectConsistentEntries(int aggregator_index) {
+    const catalog::CatalogPointer catalog = catalog::Catalog::Decode(GetState().catalog()).value();
+    const auto check = [&](access::DataClient& client) {
+      return simulation::CheckStoredEntries(client, *catalog);
+    };
+    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(aggregator_index), check), OkStatus());
   }
 
   // In microseconds since 1970.
@@ -86,8 +141,9 @@ class LogArchiveFixture : public ClusterFixture {
 
  private:
   void RunTransfers(int aggregator_index, Duration max_pause) {
+    const simulation::SimulatedCluster& cluster = *cluster_;
     const std::unique_ptr<TestClient> client = Connect(aggregator_index);
-    auto& random = *cluster_->client_environment().random;
+    auto& random = *cluster.client_environment().random;
     const auto execute = [&](const std::string& text) {
       return client->Query(text).starts_with("OK");
     };
@@ -104,7 +160,7 @@ class LogArchiveFixture : public ClusterFixture {
           execute(fmt::format("INSERT INTO transfers VALUES ({0}, {1}, {2}, {0})", id, source,
                               target)) &&
           execute("COMMIT");
-      if (is_committed) acknowledgement_times_[id] = cluster_->now();
+      if (is_committed) acknowledgement_times_[id] = cluster.now();
       acknowledged_transfer_count_ += is_committed ? 1 : 0;
       if (!is_committed) execute("ROLLBACK");
       io::SleepFiber(Duration(random() % max_pause.count()));

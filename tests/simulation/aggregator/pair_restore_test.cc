@@ -1,11 +1,11 @@
 // FORCE restores the partitions of a lost pair from the log archive, while the others serve.
 
 #include <algorithm>
+#include <memory>
 #include <string>
+#include <utility>
 
-#include "catalog/catalog.h"
 #include "tests/simulation/aggregator/log_archive_fixture.h"
-#include "tests/simulation/harness/stored_entries.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -33,17 +33,6 @@ class PairRestoreTest : public LogArchiveFixture {
         first_id));
   }
 
-  int64_t CountBaseCopies() {
-    return std::ranges::count_if(bucket_->disk().ListFiles(), [](const std::string& path) {
-      return path.find("/copy-") != std::string::npos;
-    });
-  }
-
-  void WaitForBaseCopies() {
-    ASSERT_TRUE(cluster_->WaitUntil([this] { return CountBaseCopies() == 8; }));
-    cluster_->RunFor(100ms);
-  }
-
   void LosePair() {
     first_leaf_->Kill();
     second_leaf_->Kill();
@@ -56,11 +45,7 @@ class PairRestoreTest : public LogArchiveFixture {
 
   void ExpectConsistentIndexes() {
     cluster_->RunFor(5s);  // The master deletes the former rows meanwhile.
-    const catalog::CatalogPointer catalog = catalog::Catalog::Decode(GetState().catalog()).value();
-    const auto check = [&](access::DataClient& client) {
-      return simulation::CheckStoredEntries(client, *catalog);
-    };
-    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(aggregator_index_), check), OkStatus());
+    ExpectConsistentEntries(aggregator_index_);
   }
 
   // The repair must not convert the former rows again, of which some have been deleted since.
@@ -153,7 +138,7 @@ TEST_F(PairRestoreTest, NewLeavesReplaceTheOnlyPairRepeatedly) {
     EXPECT_EQ(Query("SELECT COUNT(*) FROM transfers"), std::to_string(200 + first_id));
   }
   cluster_->RunFor(6s);
-  EXPECT_EQ(CountBaseCopies(), 8);
+  EXPECT_EQ(ListArchiveFiles("/copy-").size(), 8);
   EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("has a gap after"));
   EXPECT_EQ(RestoreCopy(time), "OK 104");
 }
@@ -201,7 +186,7 @@ TEST_F(PairRestoreTest, StaleCopyGetsTheWitnessedWritesOfItsLostPartner) {
 
 TEST_F(PairRestoreTest, IsRefusedWithoutABaseCopy) {
   StartBank();
-  ASSERT_EQ(CountBaseCopies(), 0);
+  ASSERT_EQ(ListArchiveFiles("/copy-").size(), 0);
   LosePair();
   EXPECT_THAT(Query(MakeForceStatement()), HasSubstr("no running leaf has a copy of partition"));
 }
@@ -212,6 +197,7 @@ TEST_F(PairRestoreTest, KeyChangeInTheLastSecondLosesNoEarlierRow) {
   Execute("ALTER TABLE transfers ADD SHARD KEY (amount)");
   LosePair();
   Execute(MakeForceStatement());
+  EXPECT_THAT(Query("SHOW WARNINGS"), testing::Not(HasSubstr("lacks the rows")));
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "100,-5050");
   ExpectConsistentIndexes();
 }
@@ -227,11 +213,87 @@ TEST_F(PairRestoreTest, ArchivedKeyChangeIsNotReportedAsLost) {
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "100,-5050");
 }
 
-TEST_F(PairRestoreTest, KeyChangeEndsWhileTheBucketIsUnreachable) {
+TEST_F(PairRestoreTest, KeyChangeDuringALongOutageOfTheBucketLosesNoEarlierRow) {
+  StartBank();
+  WaitForBaseCopies();
+  bucket_->SetReachable(false);
+  const auto altering_client = Connect(0);
+  altering_client->SendQuery("ALTER TABLE transfers ADD SHARD KEY (amount)");
+  cluster_->RunFor(25s);
+  LosePair();
+  bucket_->SetReachable(true);
+  Execute(MakeForceStatement());
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "100,-5050");
+  ExpectConsistentIndexes();
+}
+
+TEST_F(PairRestoreTest, KeyChangeWaitsForTheBucketWithoutDelayingWrites) {
   StartBank();
   bucket_->SetReachable(false);
-  Execute("ALTER TABLE transfers ADD SHARD KEY (amount)");
-  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "100,-5050");
+  const auto altering_client = Connect(0);
+  altering_client->SendQuery("ALTER TABLE transfers ADD SHARD KEY (amount)");
+  cluster_->RunFor(2s);
+  EXPECT_THAT(Query("SHOW SCHEMA JOBS"), HasSubstr("waits for the log archive"));
+  const Duration start_time = cluster_->now();
+  InsertTransfers(0);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute(PrepareLoad("t"));
+  EXPECT_LT(cluster_->now() - start_time, 1s);
+  bucket_->SetReachable(true);
+  EXPECT_THAT(altering_client->ReadAnswer(), StartsWith("OK"));
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "200,-100");
+}
+
+TEST_F(PairRestoreTest, LoadInTheLastSecondIsWhole) {
+  for (const bool is_acknowledged : {true, false}) {
+    bucket_ = std::make_shared<simulated_io::SimulatedBucket>();
+    StartBank();
+    WaitForBaseCopies();
+    Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+    const std::string statement = PrepareLoad("t");
+    const std::unique_ptr<TestClient> loader = std::exchange(client_, Connect(0));
+    std::string answer;
+    io::EventLoop* loop = cluster_->client_environment().loop;
+    io::FiberGroup fibers(loop);
+    loop->Post([&] { fibers.Start([&] { answer = loader->Query(statement); }); });
+    ASSERT_TRUE(cluster_->WaitUntil([&] {
+      return is_acknowledged ? !answer.empty() : Query("SELECT COUNT(*) FROM t") == "1000";
+    }));
+    LosePair();
+    cluster_->RunFor(3s);
+    Execute(MakeForceStatement());
+    if (is_acknowledged) {
+      EXPECT_EQ(answer, "OK 1000");
+      EXPECT_THAT(Query("SHOW WARNINGS"), testing::Not(HasSubstr("only a part of the rows")));
+    }
+    EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "1000");
+    EXPECT_TRUE(cluster_->WaitUntil([&] { return !answer.empty(); }));
+  }
+}
+
+TEST_F(PairRestoreTest, MovesAndGeneratedValuesOfTheLastSecondHarmNoEarlierRow) {
+  StartBank();
+  for (const char* table : {"updated", "replaced"}) {
+    Execute(fmt::format("CREATE TABLE {} (id INT PRIMARY KEY, code INT UNIQUE)", table));
+    Execute(fmt::format("INSERT INTO {} SELECT id, amount FROM transfers", table));
+  }
+  Execute("CREATE TABLE numbered (id INT AUTO_INCREMENT PRIMARY KEY)");
+  WaitForBaseCopies();
+  bucket_->SetReachable(false);
+  for (int code = 0; code < 20; ++code) {
+    Execute(fmt::format("UPDATE updated SET id = {0} WHERE code = {0}", code));
+    Execute(fmt::format("REPLACE INTO replaced VALUES ({0}, {0})", code));
+  }
+  Execute("INSERT INTO numbered SELECT NULL FROM transfers");
+  const std::string last_id = Query("SELECT MAX(id) FROM numbered");
+  LosePair();
+  bucket_->SetReachable(true);
+  Execute(MakeForceStatement());
+  for (const std::string table : {"updated", "replaced"}) {
+    EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT code) FROM " + table), "100,100") << table;
+  }
+  Execute("INSERT INTO numbered VALUES (NULL)");
+  EXPECT_EQ(Query("SELECT LAST_INSERT_ID() > " + last_id), "1");
 }
 
 }  // namespace

@@ -29,25 +29,6 @@ class PointInTimeRestoreTest : public LogArchiveFixture {
     Execute(fmt::format("BACKUP DATABASE shop TO 's3://bucket/{}'", name));
   }
 
-  // Returns the columns, the indexes and the rows of all tables and views.
-  std::string DumpDatabase(std::string_view database) {
-    std::string dump;
-    for (const char* source : {"column_type FROM information_schema.columns",
-                               "index_name FROM information_schema.statistics"}) {
-      dump += Query(fmt::format(
-          "SELECT table_name, column_name, {} WHERE table_schema = '{}' ORDER BY 1, 2, 3", source,
-          database));
-    }
-    Query(fmt::format("SHOW TABLES FROM {}", database));
-    for (const TestClient::TextRow& row : std::vector(client_->rows().value())) {
-      const std::string rows =
-          Query(fmt::format("SELECT * FROM {}.{} ORDER BY 1", database, row[0].value()));
-      dump += fmt::format(" {} rows, hash {}", client_->rows().value().size(),
-                          std::hash<std::string>()(rows));
-    }
-    return dump;
-  }
-
   // Restores moments during `statement`. Each must show either all of its effects or none.
   void ExpectAtomicRestores(const std::string& statement, int moment_count = 6) {
     SCOPED_TRACE(statement);
@@ -284,10 +265,28 @@ TEST_F(PointInTimeRestoreTest, ExpiredObjectsAreDeleted) {
   Execute("INSERT INTO t VALUES (1)");
   Execute("SET GLOBAL log_archive_expire_seconds = 8");
   cluster_->RunFor(30s);
-  EXPECT_LT(bucket_->disk().ListFiles().size(), 35);
+  const size_t point_count = ListArchiveFiles("/points/").size();
+  EXPECT_LT(point_count, 25);
+  EXPECT_LT(bucket_->disk().ListFiles().size() - point_count, 35);
   EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("lacks the log of partition 0 from the time"));
   BackUp("later");
   EXPECT_EQ(RestoreCopy(ReadTime(), "later"), "OK 1");
+}
+
+TEST_F(PointInTimeRestoreTest, RestorePinsItsLogForAFewMinutes) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  BackUp();
+  Execute("INSERT INTO t VALUES (1), (2), (3), (4)");
+  Execute("SET GLOBAL log_archive_expire_seconds = 8");
+  for (int i = 0; i < 2; ++i) {
+    EXPECT_EQ(RestoreCopy(ReadTime()), "OK 4");
+    cluster_->RunFor(15s);
+  }
+  for (simulation::SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(6min);
+  cluster_->RunFor(5s);
+  EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("lacks the log"));
+  EXPECT_THAT(ListArchiveFiles("/pins/"), testing::IsEmpty());
 }
 
 TEST_F(PointInTimeRestoreTest, UnusableLocationsAndMomentsAreRefused) {

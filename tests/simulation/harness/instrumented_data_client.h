@@ -36,6 +36,11 @@ class InstrumentedDataClient final : public access::DataClient {
   Status RaiseTableBarrierAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
     return client_->RaiseTableBarrierAndIngest(minimum, load_id);
   }
+  Status RaisePartitionBarrier(PartitionId partition, access::TableVersion minimum,
+                               std::span<const KeyRange> obsolete_ranges,
+                               access::LoadId load_id) override {
+    return client_->RaisePartitionBarrier(partition, minimum, obsolete_ranges, load_id);
+  }
   Status WaitForTransactions(TableId table_id) override {
     return client_->WaitForTransactions(table_id);
   }

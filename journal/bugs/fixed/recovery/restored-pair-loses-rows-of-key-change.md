@@ -8,10 +8,12 @@ named the table. The same warning appeared if the pair was lost 4 s after the jo
 **Cause.** The surviving pairs deleted their former rows before the archive had the lost pair's new ones. And the repair took
 every forced copy that was in sync for a disk from before the job.
 
-**Fix.** The job waits for the archive in its last reversible step, for at most 20 s, so that an outage of the storage stops no
-schema change. If the lost interval starts after the job's end, the copy's own fence of the table decides whether it lacks rows.
+**First fix.** The job waited for the archive for at most 20 s. So a longer outage of the storage still lost rows, and a pair that
+was lost within a second of the job's end still got the false warning.
 
-**Limit.** A job that has stopped waiting can still lose such rows, with the warning. A pair that is lost within a second of the
-job's end gets the warning although it has all rows.
+**Fix.** The job [waits without a limit](../../../design/export-barrier.md) in its last reversible step, and stores the timestamp
+that the archive has reached. The repair takes a partition that has closed this timestamp as complete. Two other operations had the same
+cause: a `REPLACE` that moved a row left no key change record, and an acknowledged load could lose the pair's rows.
 
-**Test.** `PairRestoreTest.KeyChangeInTheLastSecondLosesNoEarlierRow` and `ArchivedKeyChangeIsNotReportedAsLost`.
+**Test.** `PairRestoreTest.KeyChangeDuringALongOutageOfTheBucketLosesNoEarlierRow`, `KeyChangeInTheLastSecondLosesNoEarlierRow`,
+`MovesAndGeneratedValuesOfTheLastSecondHarmNoEarlierRow` and `LoadInTheLastSecondIsWhole`.

@@ -1,0 +1,21 @@
+# The standby cluster
+
+**Problem.** After the loss of a region, the only way back was a new cluster and a `RESTORE` of each database, which takes as long as
+the data is large. The goal was under 5 s of lost writes and 30 s until service, with 80 ms between the regions.
+
+## Options and choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How the log is applied | Keys and values, in the standby's own transactions | Appending the source's records to the standby's log mixes two sequences of epochs and LSNs, and leaves changes above the cut that a promotion must undo. Applying rows through SQL repeats all index work and every schema job |
+| The catalog of a cut | The master pairs a snapshot's timestamp with an unchanged catalog version | The logged schema changes lack accounts, variables, counters and the progress of jobs. And the log does not show whether the last attempt took effect: applying it could drop a table that the source has kept, and waiting could last for ever |
+| What the clusters share | Only the archive | A direct stream would save about a second of lag. It needs a network path, a second protocol and its own retention |
+| Who chooses the cut | The standby's master, in rounds | If each leaf reads the inventory, the requests grow with the square of the cluster's size. A leaf could also pass a gap that another cannot cross |
+| A partition after a gap | Its rows are deleted in transactions, and a new base copy is loaded | One range deletion is faster, but a task that was given up could send it after its successor has loaded the rows |
+| Accounts at the promotion | The standby keeps those that it has, as in a `RESTORE` | Replacing them would change the operator's own login in the middle of a disaster |
+| Sequences | They continue from the cut | Skipping ahead avoids reusing the values of lost rows, but no distance is both safe and harmless for a small column type |
+
+Only the chosen designs were built, so the rejections rest on these arguments and not on measurements.
+
+The price of recovery points is that a source without a master records none, although it still accepts writes. A standby serves
+no reads, because its partitions are consistent only between two rounds.

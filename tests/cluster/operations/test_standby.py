@@ -1,0 +1,29 @@
+"""A standby cluster follows its source through a real S3 server."""
+
+import re
+import urllib.request
+
+from tests.cluster.harness import HOST, Marketplace, query, wait_until
+from tests.cluster.s3_server import BUCKET
+from tests.cluster.standby import lose_region
+
+ARCHIVE = f"s3://{BUCKET}/log"
+
+
+def read_lag_metric(standby):
+    port = standby.get_node("aggregator-0")["http_port"]
+    with urllib.request.urlopen(f"http://{HOST}:{port}/metrics") as response:
+        metrics = response.read().decode()
+    return float(re.search(r"(?m)^twinleaf_standby_lag_seconds (.*)$", metrics)[1])
+
+
+def test_promoted_standby_has_a_consistent_state_of_a_failing_source(s3_server, start_cluster):
+    source = start_cluster(threads=1, leaves=2, partitions=8)
+    standby = start_cluster(aggregators=1, threads=2, leaves=2, partitions=8)
+    with source.connect() as source_connection, standby.connect() as standby_connection:
+        query(source_connection, f"SET GLOBAL log_archive = '{ARCHIVE}'")
+        Marketplace(source).load()
+        query(standby_connection, f"START STANDBY FROM '{ARCHIVE}'")
+    wait_until(lambda: read_lag_metric(standby) > 0, "the lag metric")
+    assert lose_region(source, standby, 1, rate=1000, steady_seconds=1).missing_early_ids == []
+    wait_until(lambda: read_lag_metric(standby) == 0, "the end of the lag metric")
