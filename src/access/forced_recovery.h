@@ -40,6 +40,10 @@ struct ReportedBranch {
     std::string key;
     bool is_deletion = false;
     std::optional<std::string> value;  // Absent above 1 MiB, and after 16 MiB of a branch.
+    // Empty if the key did not exist. Absent unless the log has it.
+    std::optional<std::string> previous_value;
+    // The two values differ only in a counter, which other transactions can have changed too.
+    bool is_increment = false;
   };
 
   Outcome outcome = Outcome::kCut;

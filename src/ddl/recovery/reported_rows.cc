@@ -19,8 +19,8 @@ using access::ReportedBranch;
 using catalog::Table;
 
 constexpr uint32_t kTransactionIdPosition = 0;
-constexpr uint32_t kChangeIndexPosition = 10;
-constexpr uint32_t kShardKeyPosition = 11;
+constexpr uint32_t kChangeIndexPosition = 11;
+constexpr uint32_t kShardKeyPosition = 12;
 
 // The table's primary index has the id after `id`.
 Table MakeRowTable(TableId id, std::string name) {
@@ -44,6 +44,7 @@ Table MakeRowTable(TableId id, std::string name) {
   add_column("operation", word);
   add_column("row_key", text);
   add_column("row_image", text);
+  add_column("undo_statement", text);
   add_column("change_index", number);
   add_column("shard_key", number);
   table.indexes.push_back(
@@ -61,17 +62,68 @@ std::string_view GetOutcomeName(ReportedBranch::Outcome outcome) {
                                                                : "in_doubt_rolled_back";
 }
 
+std::string FormatEquality(const catalog::Column& column, const Value& value) {
+  return sql::QuoteIdentifier(column.name) + " = " + FormatLiteral(value);
+}
+
 // Returns the columns of a stored row as the assignments of a SET clause.
-Value FormatRowImage(const execution::IndexCodec& codec, const ReportedBranch::Write& write) {
+Value FormatRowImage(const execution::IndexCodec& codec, const std::optional<std::string>& value) {
   Row row;
-  if (!write.value || !codec.DecodeValue(*write.value, &row).ok()) return Value::Null();
+  if (!value || !codec.DecodeValue(*value, &row).ok()) return Value::Null();
   std::vector<std::string> assignments;
   for (size_t position = 0; position < row.size(); ++position) {
     const catalog::Column& column = codec.table().columns[position];
-    if (column.is_hidden) continue;
-    assignments.push_back(sql::QuoteIdentifier(column.name) + " = " + FormatLiteral(row[position]));
+    if (column.is_hidden || column.generation_expression) continue;
+    assignments.push_back(FormatEquality(column, row[position]));
   }
   return Value::String(fmt::to_string(fmt::join(assignments, ", ")));
+}
+
+// Returns an assignment that subtracts the difference between `row` and `previous_value`.
+Value FormatDecrement(const execution::IndexCodec& codec, const Row& row,
+                      std::string_view previous_value) {
+  Row previous_row;
+  if (!codec.DecodeValue(previous_value, &previous_row).ok()) return Value::Null();
+  for (size_t position = 0; position < row.size(); ++position) {
+    const std::string number = FormatLiteral(row[position]);
+    const std::string previous_number = FormatLiteral(previous_row[position]);
+    if (number == previous_number) continue;
+    return Value::String(fmt::format("{0} = {0} - ({1} - {2})",
+                                     sql::QuoteIdentifier(codec.table().columns[position].name),
+                                     number, previous_number));
+  }
+  return Value::Null();
+}
+
+// Returns a statement that reverses `write`, or NULL without its previous value or a visible key.
+Value FormatUndoStatement(const execution::IndexCodec& codec, const ReportedBranch::Write& write) {
+  const Table& table = codec.table();
+  if (!write.previous_value) return Value::Null();
+  const std::string name =
+      sql::QuoteIdentifier(table.database) + '.' + sql::QuoteIdentifier(table.name);
+  const auto format_statement = [&](const char* verb, const Value& assignments,
+                                    std::string_view where_clause) {
+    if (assignments.is_null()) return Value::Null();
+    return Value::String(
+        fmt::format("{} {} SET {}{}", verb, name, assignments.GetString(), where_clause));
+  };
+  if (write.is_deletion) {
+    return format_statement("INSERT INTO", FormatRowImage(codec, write.previous_value), "");
+  }
+  Row row;
+  if (table.HasHiddenKey() || !write.value || !codec.DecodeValue(*write.value, &row).ok()) {
+    return Value::Null();
+  }
+  std::vector<std::string> conditions;
+  for (const catalog::IndexColumn& part : codec.key_columns()) {
+    conditions.push_back(FormatEquality(table.columns[part.position], row[part.position]));
+  }
+  const std::string where_clause = fmt::format(" WHERE {}", fmt::join(conditions, " AND "));
+  if (write.previous_value->empty()) return Value::String("DELETE FROM " + name + where_clause);
+  return format_statement("UPDATE",
+                          write.is_increment ? FormatDecrement(codec, row, *write.previous_value)
+                                             : FormatRowImage(codec, write.previous_value),
+                          where_clause);
 }
 
 // Returns a condition on the key's columns, or its bytes if a part is not an integer.
@@ -127,7 +179,8 @@ execution::StoredEntry ReportedRowEncoder::EncodeRow(const ReportedBranch& branc
     const execution::IndexCodec codec(*table, table->GetPrimaryIndex());
     row.insert(row.end(), {Value::String(table->database), Value::String(table->name),
                            Value::String(write.is_deletion ? "delete" : "write"),
-                           FormatRowKey(codec, write.key), FormatRowImage(codec, write)});
+                           FormatRowKey(codec, write.key), FormatRowImage(codec, write.value),
+                           FormatUndoStatement(codec, write)});
   }
   row.resize(kShardKeyPosition + 1);
   row[kChangeIndexPosition] = Value::Uint(write_index);

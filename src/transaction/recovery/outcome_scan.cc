@@ -2,8 +2,13 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
+#include <string>
 #include <utility>
 #include <vector>
+
+#include "storage/write_batch.h"
+#include "transaction/participant/escrow/increments.h"
 
 namespace twinleaf::transaction::recovery {
 namespace {
@@ -22,10 +27,45 @@ Transaction DescribeOutcome(const Record& record) {
   return outcome;
 }
 
+void AddPreviousValues(const Record& commit, const Request& request, Transaction& outcome) {
+  Transaction images;
+  AddWrites(commit.before_images, request, images);
+  std::map<std::string_view, std::string_view> values;
+  for (const Transaction::Write& image : images.writes()) {
+    if (image.is_deletion() || image.has_value()) values.emplace(image.key(), image.value());
+  }
+  for (Transaction::Write& write : *outcome.mutable_writes()) {
+    if (values.contains(write.key())) *write.mutable_previous_value() = values.at(write.key());
+  }
+}
+
+// Each increment with an amount has one counter row, in the same order.
+void AddIncrements(const Record& commit, const Request& request, const access::FieldCodec& codec,
+                   Transaction& outcome) {
+  int index = outcome.writes_size();
+  AddWrites(commit.counter_rows, request, outcome);
+  storage::VisitMutations(commit.increments, [&](const storage::Mutation& operand) {
+    const access::Increment increment = DecodeOperand(operand.value);
+    if (increment.amount == 0 || index == outcome.writes_size() ||
+        outcome.writes(index).key() != operand.key) {
+      return;
+    }
+    Transaction::Write& write = *outcome.mutable_writes(index++);
+    if (!write.has_value() || increment.amount == INT64_MIN ||
+        !codec.get_field(write.value(), increment.field)) {
+      return;
+    }
+    write.set_is_increment(true);
+    write.set_previous_value(write.value());
+    codec.add_to_field(increment.field, -increment.amount, write.mutable_previous_value());
+  });
+}
+
 }  // namespace
 
-OutcomeScan::OutcomeScan(replication::ReplicatedLog& log, Request request)
-    : request_(std::move(request)) {
+OutcomeScan::OutcomeScan(replication::ReplicatedLog& log, Request request,
+                         access::FieldCodec field_codec)
+    : request_(std::move(request)), field_codec_(field_codec) {
   const Timestamp start_timestamp = request_.filter().start_timestamp();
   for (const Id& id : request_.filter().ids()) ids_.insert(DecodeId(id));
   std::vector<PartitionId> partition_ids;
@@ -95,7 +135,8 @@ void OutcomeScan::AddCommit(const Record& commit, PartitionEntry& results) {
   Transaction outcome = DescribeOutcome(commit);
   if (commit.participants.size() == 1 || !MayBeCut(outcome)) return;
   AddWrites(commit.rows, request_, outcome);
-  AddWrites(commit.counter_rows, request_, outcome);
+  AddPreviousValues(commit, request_, outcome);
+  AddIncrements(commit, request_, field_codec_, outcome);
   if (outcome.writes().empty() && !request_.key_prefixes().empty()) return;
   page_size_ += outcome.ByteSizeLong();
   *results.add_transactions() = std::move(outcome);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "access/increment.h"
 #include "replication/replicated_log.h"
 #include "storage/log/committed_log_reader.h"
 #include "transaction/log/change_decoder.h"
@@ -16,7 +17,7 @@ namespace twinleaf::transaction::recovery {
 class OutcomeScan {
  public:
   // `request` is of the kind START_LOG_SCAN.
-  OutcomeScan(replication::ReplicatedLog& log, Request request);
+  OutcomeScan(replication::ReplicatedLog& log, Request request, access::FieldCodec field_codec);
 
   // Fills `page` on the current fiber. Returns false if the shard lacks one of the copies.
   bool ReadPage(Reply& page);
@@ -35,6 +36,7 @@ class OutcomeScan {
   void StartGap(PartitionScan& partition) const;
 
   const Request request_;
+  const access::FieldCodec field_codec_;
   std::set<TransactionId> ids_;
   std::map<PartitionId, PartitionScan> partitions_;
   std::shared_ptr<storage::CommittedLogReader> reader_;

@@ -32,8 +32,11 @@ ReportedBranch MakeReportedBranch(ReportedBranch::Outcome outcome, PartitionId p
       outcome, fmt::format("{}-{:016x}", id.start_timestamp(), id.coordinator_id()),
       EstimateWallTime(transaction.timestamp()), partition, std::move(other_partitions)};
   for (const Transaction::Write& write : transaction.writes()) {
-    branch.writes.push_back({write.key(), write.is_deletion(),
-                             write.has_value() ? std::optional(write.value()) : std::nullopt});
+    branch.writes.push_back(
+        {write.key(), write.is_deletion(),
+         write.has_value() ? std::optional(write.value()) : std::nullopt,
+         write.has_previous_value() ? std::optional(write.previous_value()) : std::nullopt,
+         write.is_increment()});
   }
   return branch;
 }

@@ -114,7 +114,7 @@ bool RecoveryService::ExecuteRequest(const Request& request, Reply& reply) {
 bool RecoveryService::ScanLog(const Request& request, Reply& reply) {
   std::unique_ptr<OutcomeScan> scan = std::move(suspended_scan_);
   if (request.kind() == Request::START_LOG_SCAN) {
-    scan = std::make_unique<OutcomeScan>(*shard_->log, request);
+    scan = std::make_unique<OutcomeScan>(*shard_->log, request, shard_->field_codec);
   }
   if (scan == nullptr || scan->id() != request.scan_id() || !scan->ReadPage(reply)) return false;
   if (reply.has_more_pages()) suspended_scan_ = std::move(scan);
