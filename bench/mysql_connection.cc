@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/numbers.h>
 #include <errmsg.h>
+#include <fcntl.h>
 #include <mysql.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -47,7 +48,10 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
                                 host.c_str(), options_.user.c_str(), options_.password.c_str(),
                                 database.empty() ? nullptr : database.c_str(), port, nullptr, 0);
     is_open_ = result != nullptr;
-    return is_open_ ? OkStatus() : TakeError();
+    if (!is_open_) return TakeError();
+    // After a TLS handshake, the library leaves the socket blocking.
+    fcntl(mysql_get_socket(mysql_), F_SETFL, O_NONBLOCK);
+    return OkStatus();
   }
 
   bool IsOpen() const override { return is_open_; }

@@ -38,8 +38,9 @@ Release GetCurrentRelease() { return {"next", {GetBaselineRelease().versions.max
 namespace io {
 
 StatusOr<std::string> ReadNextControlFile(Disk& disk, const std::string& path,
-                                          uint32_t format_version) {
-  StatusOr<std::string> contents = ReadCheckedFile(disk, path, format_version);
+                                          uint32_t format_version,
+                                          uint32_t min_format_version = UINT32_MAX) {
+  StatusOr<std::string> contents = ReadCheckedFile(disk, path, format_version, min_format_version);
   if (HasErrorCode(contents.status(), errors::kUnsupported)) {
     TL_ASSIGN_OR_RETURN(const std::string inverted,
                         ReadCheckedFile(disk, path, format_version + 1));
