@@ -105,6 +105,15 @@ class Client:
             self._execute("COMMIT")
             operation.observations = observations
 
+    def start_unused_snapshots(self, count: int) -> None:
+        """Adds to the demand for the cluster clock. Nothing is read, so nothing is recorded."""
+        try:
+            for _ in range(count):
+                self._execute("START TRANSACTION WITH CONSISTENT SNAPSHOT")
+            self._execute("COMMIT")
+        except (pymysql.MySQLError, OSError):
+            self.close()
+
     def read_total(self) -> None:
         with self._record(Kind.TOTAL, ()) as operation:
             sql = "SELECT COUNT(*), SUM(balance), SUM(LENGTH(write_ids)) FROM accounts"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import re
 import shutil
 import signal
 import time
@@ -171,6 +172,19 @@ class FaultCluster(Cluster):
         with self.connect(self.aggregators.index(aggregator)) as connection:
             return query(connection, sql)
 
+    def find_designated_clock_server(self) -> str:
+        """Returns the aggregator with the lowest node id."""
+        return min(
+            self.aggregators,
+            key=lambda name: re.findall(r"node (\w{16}) listens on ", self._read_log(name))[-1],
+        )
+
+    def is_clock_server(self, aggregator: str) -> bool:
+        """Returns whether the aggregator's present process has logged a start, and then no stop."""
+        log = self._read_log(aggregator)
+        end_offset = max(log.rfind("cluster clock stops"), log.rfind(" listens on "))
+        return log.rfind("cluster clock has started") > end_offset
+
     def wait_for_master(self) -> str:
         master = wait_until(self.find_master, "a master")
         assert master
@@ -197,3 +211,6 @@ class FaultCluster(Cluster):
             )
 
         wait_until(is_healthy, "the cluster to become healthy", RECOVERY_TIMEOUT_SECONDS)
+
+    def _read_log(self, name: str) -> str:
+        return (self.directory / f"{name}.log").read_text(errors="replace")

@@ -27,6 +27,7 @@ from tests.faults.change_scenarios import (
     restore_redundancy_elsewhere,
     write_reference_and_unique_rows,
 )
+from tests.faults.clock_scenarios import fail_clock_server
 from tests.faults.degradation_scenarios import (
     deny_compaction_space,
     slow_down_disk,
@@ -149,6 +150,7 @@ SCENARIOS: dict[str, Scenario] = {
     "aggregator-kill": partial(fail_aggregator, fault=kill),
     "aggregator-freeze": partial(fail_aggregator, fault=freeze),
     "aggregator-graceful-restart": restart_aggregator_gracefully,
+    "clock-server-faults": partial(fail_clock_server, faults=[kill, freeze]),
     "vanished-clients": lose_clients,
     "everything-kill": kill_everything,
     "schema-changes": partial(change_schema, seconds=10),
@@ -195,6 +197,7 @@ ROOT_SCENARIOS: dict[str, Scenario] = {
     "master-isolate": partial(fail_aggregator, fault=isolate, is_master=True),
     "aggregator-isolate": partial(fail_aggregator, fault=isolate),
     "table-lock-holder-isolate": partial(fail_lock_holder, fault=isolate),
+    "clock-server-isolate": partial(fail_clock_server, faults=[isolate]),
     "cluster-split": split_cluster,
     "overlapping-faults": partial(overlap_faults, seconds=20),
     "solo-leaf-isolate": partial(lose_solo_leaf, fault=isolate),
