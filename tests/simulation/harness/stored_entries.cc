@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/table_codec.h"
+#include "execution/views/view_format.h"
 #include "tests/support/programs/key_value_program.h"
 #include "topology/change_log_state.h"
 
@@ -60,6 +61,16 @@ Status CheckIndex(const catalog::Table& table, const catalog::Index& index,
   return OkStatus();
 }
 
+bool HasViewLogEntries(const catalog::MaterializedView& view, const StoredEntries& entries) {
+  using execution::ViewSection;
+  const auto has_entries = [&](ViewSection section) {
+    const std::string prefix = execution::MakeViewPrefix(view, section);
+    const auto entry = entries.lower_bound(prefix);
+    return entry != entries.end() && entry->first.starts_with(prefix);
+  };
+  return has_entries(ViewSection::kLoadedRows) || has_entries(ViewSection::kChanges);
+}
+
 }  // namespace
 
 StatusOr<StoredEntries> ReadStoredEntries(access::DataClient& client, PartitionId partition) {
@@ -95,6 +106,20 @@ Status CheckStoredEntries(access::DataClient& client, const catalog::Catalog& ca
     return MakeError(errors::kCorruption,
                      "partition {} has {} entries of no table; the first key is {}", id,
                      partitions[id].size(), absl::BytesToHexString(partitions[id].begin()->first));
+  }
+  return OkStatus();
+}
+
+Status CheckViewLogsAreMerged(access::DataClient& client, const catalog::Catalog& catalog) {
+  for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
+    TL_ASSIGN_OR_RETURN(const StoredEntries entries, ReadStoredEntries(client, id));
+    for (const auto& [table_id, table] : catalog.tables()) {
+      for (const catalog::MaterializedView& view : table->materialized_views) {
+        if (!HasViewLogEntries(view, entries)) continue;
+        return MakeError(errors::kCorruption, "partition {} has unmerged log entries of view {}",
+                         id, view.name);
+      }
+    }
   }
   return OkStatus();
 }

@@ -20,6 +20,9 @@ StatusOr<StoredEntries> ReadStoredEntries(access::DataClient& client, PartitionI
 // meanwhile.
 Status CheckStoredEntries(access::DataClient& client, const catalog::Catalog& catalog);
 
+// Fails if the log of a materialized view has an entry, even one before the log's start.
+Status CheckViewLogsAreMerged(access::DataClient& client, const catalog::Catalog& catalog);
+
 }  // namespace twinleaf::simulation
 
 #endif  // TWINLEAF_TESTS_SIMULATION_HARNESS_STORED_ENTRIES_H_

@@ -254,6 +254,7 @@ class SqlWorkload final : public simulation::Workload {
     TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog,
                         catalog::Catalog::Decode(cluster_.GetMap().state().catalog()));
     return cluster_.RunClient(cluster_.GetAggregator(0), [catalog](access::DataClient& client) {
+      TL_RETURN_IF_ERROR(simulation::CheckViewLogsAreMerged(client, *catalog));
       return simulation::CheckStoredEntries(client, *catalog);
     });
   }
