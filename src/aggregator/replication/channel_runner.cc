@@ -9,7 +9,6 @@
 #include <memory>
 #include <string>
 #include <utility>
-#include <variant>
 #include <vector>
 
 #include "aggregator/replication/binary_log.h"
@@ -20,7 +19,6 @@
 #include "ddl/parallel.h"
 #include "mysql/secret.h"
 #include "sql/lexer.h"
-#include "sql/parser.h"
 #include "types/utf8.h"
 
 namespace twinleaf::aggregator {
@@ -36,7 +34,9 @@ constexpr Duration kReconnectDelay = 500ms;
 constexpr size_t kMaxBatchSize = 256 << 10;
 // The statements take several times the memory of their events.
 constexpr size_t kMemoryFactor = 8;
-constexpr const char* kRowSqlMode = "SET sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO'";
+constexpr const char* kRowSettings =
+    "SET sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO', time_zone = 'SYSTEM', "
+    "timestamp = 0, collation_connection = 'utf8mb4_0900_ai_ci'";
 
 // Returns whether `text` concerns only the accounts or the storage of the source.
 bool IsLocalToSource(std::string_view text) {
@@ -50,25 +50,18 @@ bool IsLocalToSource(std::string_view text) {
           std::ranges::count(kObjects, ToLowerAscii(lexer.ReadToken().text)) != 0);
 }
 
-std::string FormatSqlMode(uint64_t flags) {
-  constexpr std::pair<int, const char*> kModesByBit[] = {{1, "PIPES_AS_CONCAT,"},
-                                                         {2, "ANSI_QUOTES,"},
-                                                         {20, "NO_BACKSLASH_ESCAPES,"},
-                                                         {21, "STRICT_TRANS_TABLES,"},
-                                                         {22, "STRICT_ALL_TABLES,"}};
-  std::string modes;
-  for (const auto& [bit, mode] : kModesByBit) modes += (flags >> bit & 1) != 0 ? mode : "";
-  return modes;
-}
-
 // One connection to the source of a channel.
 class ChannelApplier {
  public:
-  ChannelApplier(SqlThread& thread, const ReplicationChannel& channel)
-      : thread_(thread), channel_(channel), session_(&thread, MakeChannelIdentity(channel)) {}
+  // Each of the first `unbatched_count` transactions gets a commit of its own.
+  ChannelApplier(SqlThread& thread, const ReplicationChannel& channel, size_t unbatched_count)
+      : thread_(thread),
+        channel_(channel),
+        session_(&thread, MakeChannelIdentity(channel)),
+        unbatched_count_(unbatched_count) {}
 
   Status ApplyWhile(absl::FunctionRef<bool()> should_continue) {
-    TL_RETURN_IF_ERROR(session_.Execute(kRowSqlMode).status());
+    TL_RETURN_IF_ERROR(session_.Execute(kRowSettings).status());
     TL_ASSIGN_OR_RETURN(GtidSet known_gtids, ReadAppliedGtids(session_));
     known_gtids.AddSet(GetImportedGtids(*thread_.GetMetadata()));
     const uint64_t channel_hash = thread_.control().GetMap()->state().cluster_id() ^
@@ -100,20 +93,35 @@ class ChannelApplier {
     for (const auto& [uuid, set] : batch_gtids_) gtids.AddSet(set);
     return gtids.Format();
   }
+  size_t batch_transaction_count() const { return batch_transaction_count_; }
 
  private:
-  Status AddEvent(std::string_view event) {
+  StatusOr<std::optional<SourceTransaction>> DecodeEvent(std::string_view event) {
     const size_t memory_size =
         kMemoryFactor * (decoder_.buffered_size() + batch_size_ + event.size());
     if (!memory_.TryResize(memory_size))
       return MakeMemoryError("A replicated transaction", memory_size);
-    TL_ASSIGN_OR_RETURN(const std::optional<SourceTransaction> transaction,
-                        decoder_.AddEvent(event));
+    return decoder_.AddEvent(event);
+  }
+
+  void AddGtid(const SourceTransaction& transaction) {
+    ++batch_transaction_count_;
+    if (transaction.number == 0) return;
+    batch_gtids_[transaction.uuid].AddRange(transaction.uuid, transaction.number,
+                                            transaction.number);
+  }
+
+  Status AddEvent(std::string_view event) {
+    const StatusOr<std::optional<SourceTransaction>> decoded = DecodeEvent(event);
+    if (!decoded.ok()) {
+      AddGtid(decoder_.incomplete_transaction());
+      return decoded.status();
+    }
+    const std::optional<SourceTransaction>& transaction = *decoded;
     if (!transaction) return OkStatus();
     if (transaction->statement) TL_RETURN_IF_ERROR(CommitBatch());
     const bool starts_batch = batch_gtids_.empty();
-    batch_gtids_[transaction->uuid].AddRange(transaction->uuid, transaction->number,
-                                             transaction->number);
+    AddGtid(*transaction);
     source_time_ = transaction->time;
     if (transaction->statement) TL_RETURN_IF_ERROR(ApplyStatement(*transaction->statement));
     if (starts_batch) TL_RETURN_IF_ERROR(BeginBatch());
@@ -124,26 +132,26 @@ class ChannelApplier {
       batch_size_ += rows.body.size();
       time_slice_.YieldIfExpired(thread_.long_work());
     }
-    return transaction->statement || batch_size_ >= kMaxBatchSize ? CommitBatch() : OkStatus();
+    const bool ends_batch =
+        transaction->statement || batch_size_ >= kMaxBatchSize || unbatched_count_ > 0;
+    if (unbatched_count_ > 0) --unbatched_count_;
+    return ends_batch ? CommitBatch() : OkStatus();
   }
 
   Status ApplyStatement(const binlog::SourceStatement& statement) {
+    if (channel_.ignores_statements() &&
+        ToLowerAscii(sql::Lexer(statement.text, {}).ReadToken().text) == "truncate") {
+      // The table also has the rows of other sources.
+      return MakeUnsupportedError("TRUNCATE with IGNORE_SCHEMA_CHANGES = 1");
+    }
     if (channel_.ignores_statements() || IsLocalToSource(statement.text)) return OkStatus();
+    TL_ASSIGN_OR_RETURN(const std::string text, statement.TranslateSchemaChange());
     TL_RETURN_IF_ERROR(WriteLag(GetLag()));
     TL_RETURN_IF_ERROR(rows_.SetForeignKeyChecks(statement.checks_foreign_keys));
-    TL_RETURN_IF_ERROR(
-        session_
-            .Execute(fmt::format("SET sql_mode = '{}'", FormatSqlMode(statement.sql_mode_flags)))
-            .status());
-    TL_ASSIGN_OR_RETURN(
-        const sql::Statement parsed,
-        sql::ParseStatement(statement.text, {session_.session().settings().dialect}));
-    if (!std::holds_alternative<sql::DdlStatement>(parsed.node)) {
-      return MakeUnsupportedError("replicated statements other than schema changes");
-    }
+    TL_RETURN_IF_ERROR(session_.Execute(statement.FormatSettings()).status());
     session_.session().set_database(statement.database);
-    TL_RETURN_IF_ERROR(session_.Execute(statement.text).status());
-    return session_.Execute(kRowSqlMode).status();
+    TL_RETURN_IF_ERROR(session_.Execute(text).status());
+    return session_.Execute(kRowSettings).status();
   }
 
   Duration GetLag() const { return thread_.environment().clock->GetWallTime() - source_time_; }
@@ -168,16 +176,19 @@ class ChannelApplier {
     TL_RETURN_IF_ERROR(session_.Execute("COMMIT").status());
     batch_gtids_.clear();
     batch_size_ = 0;
+    batch_transaction_count_ = 0;
     return OkStatus();
   }
 
   SqlThread& thread_;
   const ReplicationChannel& channel_;
   InternalSession session_;
+  size_t unbatched_count_;
   binlog::EventDecoder decoder_;
   binlog::RowApplier rows_{[this](const std::string& text) { return session_.Execute(text); }};
   std::map<std::string, GtidSet> batch_gtids_;  // By UUID.
   size_t batch_size_ = 0;
+  size_t batch_transaction_count_ = 0;
   WallTime source_time_;
   MonotonicTime next_status_time_ = MonotonicTime::min();
   MemoryReservation memory_;
@@ -212,21 +223,24 @@ Status StopChannel(SqlThread& thread, ReplicationChannel channel, const Status& 
 }
 
 // The caller repeats it for as long as the channel is started, so errors of the reports are
-// ignored.
-void RunConnection(SqlThread& thread, const ReplicationChannel& channel,
-                   absl::FunctionRef<bool()> should_continue) {
-  auto applier = std::make_unique<ChannelApplier>(thread, channel);
+// ignored. Returns the `unbatched_count` for the next call, which finds the failing transaction of
+// a batch. An operator who skips the transactions of the error then loses no others.
+size_t RunConnection(SqlThread& thread, const ReplicationChannel& channel, size_t unbatched_count,
+                     absl::FunctionRef<bool()> should_continue) {
+  auto applier = std::make_unique<ChannelApplier>(thread, channel, unbatched_count);
   const Status status = applier->ApplyWhile(should_continue);
+  const size_t failed_count = applier->batch_transaction_count();
   const std::string failed_batch = std::exchange(applier, nullptr)->FormatBatch();
-  if (status.ok()) return;
+  if (status.ok()) return 0;
   InternalSession session(&thread, MakeChannelIdentity(channel));
   WriteChannelStatus(channel, {std::string(GetMessage(status))}, session).IgnoreError();
   io::SleepFiber(kReconnectDelay);
   if (ddl::IsTransient(status) || HasErrorCode(status, errors::kNoMaster) ||
       WasAppliedBefore(failed_batch, session).value_or(true)) {
-    return;
+    return 0;
   }
-  StopChannel(thread, channel, status, failed_batch).IgnoreError();
+  if (failed_count <= 1) StopChannel(thread, channel, status, failed_batch).IgnoreError();
+  return failed_count;
 }
 
 }  // namespace
@@ -247,7 +261,9 @@ void ChannelRunner::StartAssignedChannels() {
     if (!running_ids_.insert(id).second) continue;
     fibers_.Start([this, id, channel = entry.second] {
       const auto is_assigned = [&] { return assigned_ids_.contains(id); };
-      while (is_assigned()) RunConnection(*thread_, channel, is_assigned);
+      for (size_t unbatched_count = 0; is_assigned();) {
+        unbatched_count = RunConnection(*thread_, channel, unbatched_count, is_assigned);
+      }
       running_ids_.erase(id);
     });
   }

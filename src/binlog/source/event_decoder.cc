@@ -44,6 +44,18 @@ bool GetBit(std::string_view bitmap, size_t index) {
   return index / 8 < bitmap.size() && (bitmap[index / 8] >> index % 8 & 1) != 0;
 }
 
+// CREATE TABLE ... SELECT is logged as a definition within the transaction of its rows. The table
+// is created before they commit, so the result can be repeated. Returns nothing for other `text`.
+std::optional<std::string> ConvertTransactionalCreation(std::string_view text) {
+  constexpr std::string_view kSuffix = " START TRANSACTION";
+  if (!text.starts_with("CREATE TABLE ") || !text.ends_with(kSuffix)) return std::nullopt;
+  text.remove_suffix(kSuffix.size());
+  for (const std::string_view prefix : {"CREATE TABLE ", "IF NOT EXISTS "}) {
+    if (text.starts_with(prefix)) text.remove_prefix(prefix.size());
+  }
+  return fmt::format("CREATE TABLE IF NOT EXISTS {}", text);
+}
+
 }  // namespace
 
 StatusOr<std::vector<SourceRowChange>> SourceRowsEvent::DecodeRows(
@@ -108,17 +120,18 @@ StatusOr<std::optional<SourceTransaction>> EventDecoder::AddEvent(std::string_vi
       return MakeMalformedEventError(type);
     return std::nullopt;
   }
-  TL_ASSIGN_OR_RETURN(const bool is_complete, AddTransactionEvent(type, body));
+  TL_ASSIGN_OR_RETURN(const bool is_complete, AddTransactionEvent(type, time, body));
   if (transaction_.number == 0) return MakeSettingError("gtid_mode = ON");
   if (!is_complete) return std::nullopt;
   buffered_size_ = 0;
   return std::exchange(transaction_, {});
 }
 
-StatusOr<bool> EventDecoder::AddTransactionEvent(EventType type, std::string_view body) {
+StatusOr<bool> EventDecoder::AddTransactionEvent(EventType type, WallTime time,
+                                                 std::string_view body) {
   switch (type) {
     case EventType::kQuery:
-      return AddQuery(body);
+      return AddQuery(time, body);
     case EventType::kCommit:
       return true;
     case EventType::kTableMap:
@@ -134,12 +147,12 @@ StatusOr<bool> EventDecoder::AddTransactionEvent(EventType type, std::string_vie
   }
 }
 
-StatusOr<bool> EventDecoder::AddQuery(std::string_view body) {
+StatusOr<bool> EventDecoder::AddQuery(WallTime time, std::string_view body) {
   ByteReader reader(body);
   reader.ReadFixed<uint64_t>();
   const auto database_size = reader.ReadFixed<uint8_t>();
   reader.ReadFixed<uint16_t>();
-  ByteReader variables(reader.ReadRaw(reader.ReadFixed<uint16_t>()));
+  const std::string_view variables = reader.ReadRaw(reader.ReadFixed<uint16_t>());
   const std::string_view database = reader.ReadRaw(database_size + 1).substr(0, database_size);
   if (!reader.ok()) return MakeMalformedEventError(EventType::kQuery);
   const std::string_view text = reader.remaining();
@@ -148,17 +161,12 @@ StatusOr<bool> EventDecoder::AddQuery(std::string_view body) {
     has_begun_ = true;
     return false;
   }
-  if (has_begun_) return MakeSettingError("binlog_format = ROW and only transactional tables");
-  SourceStatement& statement =
-      transaction_.statement.emplace(SourceStatement{std::string(database), std::string(text)});
-  // MySQL writes these two variables first.
-  if (variables.ReadFixed<StatusVariable>() == StatusVariable::kFlags) {
-    statement.checks_foreign_keys = (variables.ReadFixed<uint32_t>() & kQuerySkipsForeignKeys) == 0;
-  }
-  if (variables.ReadFixed<StatusVariable>() == StatusVariable::kSqlMode) {
-    statement.sql_mode_flags = variables.ReadFixed<uint64_t>();
-  }
-  return true;
+  const std::optional<std::string> statement =
+      has_begun_ ? ConvertTransactionalCreation(text) : std::string(text);
+  if (!statement) return MakeSettingError("binlog_format = ROW and only transactional tables");
+  transaction_.statement = {std::string(database), *statement, time};
+  transaction_.statement->ReadSettings(variables);
+  return !has_begun_;
 }
 
 Status EventDecoder::AddTableMap(std::string_view body) {

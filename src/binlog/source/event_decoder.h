@@ -11,6 +11,7 @@
 
 #include "base/status.h"
 #include "binlog/event.h"
+#include "binlog/source/source_statement.h"
 #include "binlog/source/value_decoding.h"
 #include "catalog/table.h"
 
@@ -40,15 +41,7 @@ struct SourceRowsEvent {
   std::string body;  // From the number of columns on.
 };
 
-// A statement, with the settings of its session.
-struct SourceStatement {
-  std::string database;
-  std::string text;
-  bool checks_foreign_keys = true;
-  uint64_t sql_mode_flags = 0;
-};
-
-// Has either `row_events` or a `statement`.
+// Only CREATE TABLE ... SELECT has both a `statement` and `row_events`.
 struct SourceTransaction {
   std::string uuid;
   uint64_t number = 0;
@@ -65,13 +58,15 @@ class EventDecoder {
   // error 1235 if the source's settings produce events that Twinleaf cannot apply.
   StatusOr<std::optional<SourceTransaction>> AddEvent(std::string_view event);
 
+  // Its number is zero between two transactions.
+  const SourceTransaction& incomplete_transaction() const { return transaction_; }
   // Of the row events of the incomplete transaction.
   size_t buffered_size() const { return buffered_size_; }
 
  private:
   // These return whether the event completes the transaction.
-  StatusOr<bool> AddTransactionEvent(EventType type, std::string_view body);
-  StatusOr<bool> AddQuery(std::string_view body);
+  StatusOr<bool> AddTransactionEvent(EventType type, WallTime time, std::string_view body);
+  StatusOr<bool> AddQuery(WallTime time, std::string_view body);
   Status AddTableMap(std::string_view body);
   Status AddRows(EventType type, std::string_view body);
 

@@ -44,6 +44,12 @@ def get_checksums(connection, *tables):
     return [int(value) for _, value in query(connection, f"CHECKSUM TABLE {', '.join(tables)}")]
 
 
+def run_with_setting(server, setting, statement):
+    with pymysql.connect(host=HOST, port=server.port, user="root", autocommit=True) as session:
+        query(session, f"SET {setting}")
+        query(session, statement)
+
+
 @pytest.fixture
 def source(mysql, connection, database):
     """A connection to `database` in a MySQL server that the cluster follows."""
@@ -67,6 +73,99 @@ def test_all_types_and_schema_changes(source, connection, database):
         query(source, statement)
         wait_for_replica(connection, source)
         assert_equal_rows(source, connection, database)
+
+
+@pytest.mark.parametrize(
+    ("setting", "change"),
+    [
+        ("timestamp = 1600000000.25", "ADD added DATETIME(6) DEFAULT CURRENT_TIMESTAMP(6)"),
+        ("time_zone = '+05:00'", "MODIFY created TIMESTAMP NULL"),
+        ("character_set_client = latin1", "ADD added VARCHAR(9) DEFAULT 'é'"),
+        ("sql_mode = 'NO_AUTO_VALUE_ON_ZERO'", "MODIFY id INT AUTO_INCREMENT"),
+        ("explicit_defaults_for_timestamp = OFF", "ADD added TIMESTAMP NULL"),
+    ],
+)
+def test_schema_change_uses_the_settings_of_its_session(
+    source, connection, database, setting, change
+):
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY, created DATETIME)")
+    query(source, "INSERT INTO t VALUES (0, '2020-01-01 10:00:00')")
+    run_with_setting(source, setting, f"ALTER TABLE {database}.t {change}")
+    query(source, "INSERT INTO t (id, created) VALUES (7, '2021-01-01 10:00:00')")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+def test_new_database_has_the_collation_of_the_source(source, connection):
+    run_with_setting(source, "collation_server = utf8mb4_bin", "CREATE DATABASE exact")
+    query(source, "CREATE TABLE exact.t (name VARCHAR(9))")
+    query(source, "INSERT INTO exact.t VALUES ('a'), ('A')")
+    wait_for_replica(connection, source)
+    assert query(connection, "SELECT name FROM exact.t WHERE name = 'a'") == [("a",)]
+
+
+@pytest.mark.parametrize(
+    ("setting", "change"),
+    [
+        ("explicit_defaults_for_timestamp = OFF", "ADD added TIMESTAMP"),
+        ("sql_mode = 'REAL_AS_FLOAT'", "ADD added REAL"),
+        ("sql_mode = 'TIME_TRUNCATE_FRACTIONAL'", "MODIFY created DATETIME"),
+    ],
+)
+def test_schema_change_with_a_missing_setting_stops_the_channel(
+    source, connection, database, setting, change
+):
+    run_with_setting(source, setting, f"CREATE TABLE {database}.t (created DATETIME(3))")
+    wait_for_replica(connection, source)
+    run_with_setting(source, setting, f"ALTER TABLE {database}.t {change}")
+    with pytest.raises(AssertionError, match=setting.split()[0]):
+        wait_for_replica(connection, source)
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "(parent_id INT REFERENCES t (id) ON DELETE CASCADE)",
+        "(id INT, FOREIGN KEY (id) REFERENCES t (id) ON UPDATE SET NULL) ENGINE = MyISAM",
+    ],
+)
+def test_referential_action_that_mysql_ignores_stops_the_channel(source, connection, definition):
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY)")
+    query(source, f"CREATE TABLE child {definition}")
+    with pytest.raises(AssertionError, match="referential action"):
+        wait_for_replica(connection, source)
+
+
+def test_table_from_a_query_gets_its_rows(source, connection, database):
+    query(source, "CREATE TABLE t AS SELECT 1 AS id UNION SELECT 2")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+@pytest.mark.parametrize("setting", ["binlog_format = STATEMENT", "binlog_row_image = MINIMAL"])
+def test_error_names_only_the_failing_transaction(source, connection, database, setting):
+    query(connection, "STOP REPLICA")
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY, amount INT)")
+    query(source, "INSERT INTO t VALUES (1, 0)")
+    run_with_setting(source, setting, f"UPDATE {database}.t SET amount = 1")
+    [(server_uuid,)] = query(source, "SELECT @@server_uuid")
+    failing_gtid = f"{server_uuid}:{get_position(source)[2].rpartition('-')[2]}"
+    query(source, "INSERT INTO t VALUES (2, 0)")
+    query(connection, "START REPLICA")
+    with pytest.raises(AssertionError, match=f"while applying {failing_gtid}$"):
+        wait_for_replica(connection, source)
+    assert query(connection, "SELECT * FROM t") == [(1, 0)]
+
+
+def test_ignored_truncation_stops_the_channel(source, connection):
+    query(source, "CREATE TABLE t (id INT)")
+    wait_for_replica(connection, source)
+    query(connection, "STOP REPLICA")
+    query(connection, "CHANGE REPLICATION SOURCE TO IGNORE_SCHEMA_CHANGES = 1")
+    query(connection, "START REPLICA")
+    query(source, "TRUNCATE t")
+    with pytest.raises(AssertionError, match="TRUNCATE"):
+        wait_for_replica(connection, source)
 
 
 def test_checksums_equal_those_of_mysql(source, connection):
