@@ -11,8 +11,8 @@
 
 namespace twinleaf::io {
 
-// Reads files through io_uring, without blocking a loop or waking another thread. The reads of one
-// iteration are submitted together. Used on that loop.
+// Reads files through io_uring, without blocking a loop. A submission waits while the queue of the
+// disk is full, so a thread of the reader submits the reads of each iteration. Used on that loop.
 class AsyncFileReader {
  public:
   // Receives the number of bytes that were read, which is 0 after an error.

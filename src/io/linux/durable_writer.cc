@@ -1,7 +1,9 @@
 #include "io/linux/durable_writer.h"
 
 #include <liburing.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -44,7 +46,12 @@ struct PendingWrite {
 
 class IoUringWriter final : public DurableWriter {
  public:
-  explicit IoUringWriter(const io_uring& ring) : ring_(ring) {}
+  explicit IoUringWriter(const io_uring& ring) : ring_(ring) {
+    // Kernel workers do not inherit the affinity of the process.
+    if (cpu_set_t cores; sched_getaffinity(getpid(), sizeof(cores), &cores) == 0) {
+      io_uring_register_iowq_aff(&ring_, sizeof(cores), &cores);
+    }
+  }
 
   ~IoUringWriter() override {
     while (in_flight_count_ > 0) {
@@ -60,6 +67,9 @@ class IoUringWriter final : public DurableWriter {
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     io_uring_prep_write(entry, descriptor, write->buffer.get(), data.size(), offset);
     io_uring_sqe_set_data(entry, write);
+    // A kernel worker starts the write. This thread could wait for the file system's journal, to
+    // log the modification time, and for room in the queue of the disk.
+    io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     int result = io_uring_submit(&ring_);
     // The kernel lacks memory for the request, which stays in the submission queue.
     for (; result == -EAGAIN; result = io_uring_submit(&ring_)) {

@@ -15,7 +15,7 @@ class EpollLoop;
 // writes in flight.
 class DurableWriter {
  public:
-  // The writer uses io_uring, which saves two thread wake-ups for each write. Where that is
+  // The writer uses io_uring, which saves a thread wake-up for each write. Where that is
   // unavailable, as under Docker's default seccomp profile, it uses a thread of its own.
   static std::unique_ptr<DurableWriter> Create(EpollLoop* loop);
 

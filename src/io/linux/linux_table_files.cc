@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "io/linux/cached_read.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/linux_disk.h"
 #include "io/linux/process_limits.h"
@@ -68,8 +69,7 @@ class LinuxImmutableFile final : public ImmutableFile {
       : path_(std::move(path)), size_(size) {
     const size_t descriptor_limit = GetDescriptorLimit();
     if (kept_descriptor_count >= descriptor_limit / 2) return;
-    // Scans and compactions read ahead into buffers of their own.
-    posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
+    PrepareCachedReads(descriptor.get());
     descriptor_ = std::move(descriptor);
     // The second descriptor only saves CPU time, so it leaves most of the share to first ones.
     if (kept_descriptor_count < descriptor_limit / 4) {
@@ -98,9 +98,8 @@ class LinuxImmutableFile final : public ImmutableFile {
   }
 
   bool TryRead(uint64_t offset, std::span<char> buffer) const override {
-    const iovec part{buffer.data(), buffer.size()};
     return descriptor_.is_valid() &&
-           preadv2(descriptor_.get(), &part, 1, offset, RWF_NOWAIT) == std::ssize(buffer);
+           ReadCachedBytes(descriptor_.get(), offset, buffer) == std::ssize(buffer);
   }
 
   int GetDescriptor(CacheUse cache_use) const override {

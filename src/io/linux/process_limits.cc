@@ -1,6 +1,7 @@
 #include "io/linux/process_limits.h"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -45,6 +46,11 @@ void PrepareProcessForConnections() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Enlarges the table of descriptors now. With several threads, each doubling would stop the one
+  // that opens a file or a socket for an RCU grace period, which is tens of milliseconds.
+  constexpr rlim_t kMaxReservedDescriptorCount = 32768;
+  const auto count = static_cast<int>(std::min(limit.rlim_cur, kMaxReservedDescriptorCount));
+  if (const int last = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, count - 1); last >= 0) close(last);
   std::signal(SIGPIPE, SIG_IGN);
 }
 

@@ -14,6 +14,7 @@
 
 #include "base/check.h"
 #include "io/disk.h"
+#include "io/linux/cached_read.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/process_limits.h"
 #include "storage/rocksdb/block_load_monitor.h"
@@ -50,8 +51,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   TableFile(io::FileDescriptor descriptor, std::string path) : path_(std::move(path)) {
     if (kept_descriptor_count >= io::GetDescriptorLimit() / 2) return;
     ++kept_descriptor_count;
-    // Scans and compactions read ahead into buffers of their own.
-    posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
+    io::PrepareCachedReads(descriptor.get());
     descriptor_ = std::make_shared<io::FileDescriptor>(std::move(descriptor));
   }
 
@@ -103,8 +103,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     size_t read_size = 0;
     while (read_size < buffer.size()) {
       const iovec part{buffer.data() + read_size, buffer.size() - read_size};
-      const ssize_t count = preadv2(descriptor.get(), &part, 1, offset + read_size,
-                                    state != nullptr ? RWF_NOWAIT : 0);
+      const ssize_t count =
+          state != nullptr
+              ? io::ReadCachedBytes(descriptor.get(), offset + read_size, buffer.subspan(read_size))
+              : preadv2(descriptor.get(), &part, 1, offset + read_size, /*flags=*/0);
       if (count > 0) {
         read_size += count;
         // A direct read ends within a block only at the end of the file, and cannot continue there.
