@@ -137,7 +137,8 @@ def main() -> None:
     with Cluster(options.directory, options.port, aggregators=1, **layout) as cluster:
 
         def run_action(action: str) -> None:
-            command = Marketplace(cluster, options.scale).get_command(action, "--connections=64")
+            connections = f"--connections={6 * options.threads}"
+            command = Marketplace(cluster, options.scale).get_command(action, connections)
             print(run_program(*command, timeout_seconds=TIMEOUT_SECONDS).strip(), flush=True)
 
         if not round_count_path.exists():

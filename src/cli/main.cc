@@ -190,7 +190,7 @@ void AddNodeCommands(CLI::App& app, Invocation& invocation) {
   };
   leaf->add_option_function<std::string>(
           "--storage-engine", set_engine,
-          "Of a new data directory; an existing one keeps its engine (default: rocksdb)")
+          "Of a new data directory; an existing one keeps its engine (default: lsm)")
       ->envname("TWINLEAF_STORAGE_ENGINE")
       ->check(CLI::IsMember({"rocksdb", "lsm"}));
 }

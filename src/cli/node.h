@@ -37,7 +37,7 @@ struct NodeOptions {
   std::optional<uint32_t> log_retention_hours;
   std::optional<uint64_t> log_retention_size;
   // Of a leaf whose data directory has no row store yet.
-  storage::StorageEngine storage_engine = storage::StorageEngine::kRocksDb;
+  storage::StorageEngine storage_engine = storage::StorageEngine::kLsm;
   archive::S3Options s3;  // Without the credentials.
   std::string s3_credentials_file;
   std::string secret_file;

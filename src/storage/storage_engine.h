@@ -13,10 +13,10 @@
 namespace twinleaf::storage {
 
 enum class StorageEngine : uint8_t {
+  // The only engine that releases before 0.4.0 can open. It is not the default, because it takes
+  // more CPU time for data beyond memory. Choose it for a leaf that may have to be rolled back, or
+  // for a pair whose leaves should share no engine code (journal/design/storage-engine.md).
   kRocksDb,
-  // Takes less CPU time for data beyond memory, and frees space sooner. It is not the default,
-  // because it has not run for long on large data. Choose it for one leaf of a pair to try it, or
-  // where that speed matters more (journal/design/storage-engine.md).
   kLsm,
 };
 
