@@ -7,7 +7,8 @@
 namespace twinleaf::archive {
 namespace {
 
-constexpr size_t kReadAheadObjectCount = 8;
+constexpr size_t kMaxReadAheadCount = 8;
+constexpr size_t kReadAheadSize = size_t{4} << 20;
 
 }  // namespace
 
@@ -47,14 +48,16 @@ StatusOr<bool> RangeReader::ReadNextObjects() {
     TL_RETURN_IF_ERROR(OpenRun(runs_[opened_run_count_++]));
   }
   const Run& run = runs_[opened_run_count_ - 1];
-  objects_.resize(std::min(unread_timestamps_.size(), kReadAheadObjectCount));
+  objects_.resize(std::min(unread_timestamps_.size(), read_ahead_count_));
   TL_RETURN_IF_ERROR(
       files_.location().RunOnWorkers(objects_.size(), [&](io::Disk& disk, size_t i) -> Status {
         TL_ASSIGN_OR_RETURN(objects_[i], files_.ReadObject(disk, run.stream(),
                                                            unread_timestamps_[i], run.partition()));
         return OkStatus();
       }));
+  size_t size = 1;
   for (LogObject& object : objects_) {
+    for (const LogObject::Section& section : object.sections) size += section.records.size();
     if (object.index.previous_timestamp() > max_previous_timestamp_)
       return MakeMissingObjectError();
     max_previous_timestamp_ = object.index.timestamp();
@@ -64,6 +67,8 @@ StatusOr<bool> RangeReader::ReadNextObjects() {
              section.first_lsn > run.last_lsn();
     });
   }
+  read_ahead_count_ =
+      std::clamp<size_t>(kReadAheadSize * objects_.size() / size, 1, kMaxReadAheadCount);
   return true;
 }
 

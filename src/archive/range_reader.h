@@ -46,6 +46,7 @@ class RangeReader {
   // The object that precedes the next one must not have a higher timestamp.
   uint64_t max_previous_timestamp_ = 0;
   std::deque<LogObject> objects_;
+  size_t read_ahead_count_ = 3;      // Of objects. It adapts to their size.
   size_t opened_section_count_ = 0;  // Of the first object.
   ByteReader unread_records_{{}};
   Lsn first_unread_lsn_ = 0;

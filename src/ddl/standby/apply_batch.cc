@@ -1,5 +1,7 @@
 #include "ddl/standby/apply_batch.h"
 
+#include <xxhash.h>
+
 #include <utility>
 
 #include "base/errors.h"
@@ -14,6 +16,8 @@ namespace {
 constexpr size_t kMaxBatchSize = size_t{512} << 10;
 // For a key's lock and its entries in maps.
 constexpr size_t kEntryOverhead = 128;
+// It starts with topology::kChangeLogKeyPrefix.
+constexpr std::string_view kPartKeyPrefix = "\xfeLOGP";
 
 Status ApplyIncrement(const access::Increment& increment, std::optional<std::string>& row) {
   const access::FieldCodec codec = execution::GetRowFieldCodec();
@@ -69,11 +73,40 @@ Status ApplyBatch::AddToTransaction(execution::RepairTransaction& transaction) {
       TL_RETURN_IF_ERROR(ApplyIncrement(increment, row));
     }
   }
+  size_t call_size = 0;
   for (auto& [key, row] : std::exchange(writes_, {})) {
-    row ? transaction.PutEntry({partition_, key, *std::move(row)})
-        : transaction.DeleteEntry({partition_, key});
+    if (!row) {
+      transaction.DeleteEntry({partition_, key});
+    } else if (row->size() > kMaxBatchSize) {
+      TL_ASSIGN_OR_RETURN(const std::vector<std::string> part_keys, StoreParts(key, *row));
+      row.reset();
+      transaction.JoinEntries(partition_, key, part_keys);
+    } else {
+      call_size += row->size();
+      transaction.PutEntry({partition_, key, *std::move(row)});
+    }
+    // One record can be much larger than a batch.
+    call_size += key.size();
+    if (call_size < kMaxBatchSize) continue;
+    call_size = 0;
+    TL_RETURN_IF_ERROR(transaction.SendWrites());
   }
   return OkStatus();
+}
+
+StatusOr<std::vector<std::string>> ApplyBatch::StoreParts(std::string_view key,
+                                                          std::string_view row) {
+  // These transactions are not fenced, so another version of the row must get other keys.
+  const uint64_t hash = XXH3_64bits(row.data(), row.size());
+  std::vector<std::string> part_keys;
+  for (size_t offset = 0; offset < row.size(); offset += kMaxBatchSize) {
+    part_keys.push_back(fmt::format("{}{:x}/{}/{}", kPartKeyPrefix, hash, part_keys.size(), key));
+    execution::RepairTransaction transaction = BeginChangeLogTransaction(client_);
+    transaction.PutEntry(
+        {partition_, part_keys.back(), std::string(row.substr(offset, kMaxBatchSize))});
+    TL_RETURN_IF_ERROR(transaction.Finish(OkStatus()));
+  }
+  return part_keys;
 }
 
 }  // namespace twinleaf::ddl

@@ -35,6 +35,9 @@ class ApplyBatch {
 
  private:
   Status AddToTransaction(execution::RepairTransaction& transaction);
+  // Commits the parts of a large row under temporary keys, and returns those. A call with the whole
+  // row would need more memory than the source has needed for it.
+  StatusOr<std::vector<std::string>> StoreParts(std::string_view key, std::string_view row);
 
   access::DataClient& client_;
   const PartitionId partition_;

@@ -20,7 +20,7 @@ constexpr size_t kEntryOverhead = 128;
 constexpr access::StatementOptions kRepairOptions{
     .is_repair = true, .lock_wait_timeout = std::chrono::milliseconds(100)};
 
-enum class Operation : uint8_t { kScan, kRead, kPut, kDelete };
+enum class Operation : uint8_t { kScan, kRead, kPut, kDelete, kJoin };
 
 void AppendOperation(Operation operation, std::string_view key, std::string_view operand,
                      std::string* arguments) {
@@ -77,8 +77,26 @@ class RepairProgram : public access::LoadedProgram {
       case Operation::kDelete:
         TL_RETURN_IF_ERROR(LogRowChange(partition, key, std::nullopt));
         return partition.Delete(key);
+      case Operation::kJoin:
+        return JoinValues(partition, key, ByteReader(operand));
     }
     return MakeMalformedError("repair request");
+  }
+
+  Status JoinValues(access::PartitionAccess& partition, std::string_view key,
+                    ByteReader part_keys) const {
+    std::string value;
+    for (std::string part; !part_keys.empty(); value += part) {
+      const std::string_view part_key = part_keys.ReadString();
+      TL_ASSIGN_OR_RETURN(
+          const bool exists,
+          partition.LockAndGet(part_key, access::LockMode::kExclusive, access::LockWait::kWait,
+                               access::LockRetention::kAlways, &part));
+      if (!exists) return MakeMalformedError("repair request");
+      TL_RETURN_IF_ERROR(partition.Delete(part_key));
+    }
+    TL_RETURN_IF_ERROR(LogRowChange(partition, key, value));
+    return partition.Put(key, value);
   }
 
   static Status ScanRange(const KeyRange& range, uint64_t remaining_count,
@@ -206,6 +224,13 @@ void RepairTransaction::PutEntry(const StoredEntry& entry) {
 
 void RepairTransaction::DeleteEntry(const StoredEntry& entry) {
   AppendOperation(Operation::kDelete, entry.key, "", &writes_[entry.partition]);
+}
+
+void RepairTransaction::JoinEntries(PartitionId partition, std::string_view key,
+                                    std::span<const std::string> part_keys) {
+  std::string operand;
+  for (const std::string& part_key : part_keys) ByteWriter(&operand).WriteString(part_key);
+  AppendOperation(Operation::kJoin, key, operand, &writes_[partition]);
 }
 
 Status RepairTransaction::SendWrites() {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "access/data_session.h"
@@ -46,6 +47,9 @@ class RepairTransaction {
   // SendWrites() or Finish() sends these, and locks their keys.
   void PutEntry(const StoredEntry& entry);
   void DeleteEntry(const StoredEntry& entry);
+  // Deletes the entries `part_keys` of `partition`, and puts their joined values at `key`.
+  void JoinEntries(PartitionId partition, std::string_view key,
+                   std::span<const std::string> part_keys);
 
   bool has_writes() const { return !writes_.empty(); }
   Status SendWrites();

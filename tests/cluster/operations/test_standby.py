@@ -20,10 +20,17 @@ def read_lag_metric(standby):
 def test_promoted_standby_has_a_consistent_state_of_a_failing_source(s3_server, start_cluster):
     source = start_cluster(threads=1, leaves=2, partitions=8)
     standby = start_cluster(aggregators=1, threads=2, leaves=2, partitions=8)
+    checksum = "SELECT MD5(data) FROM marketplace.large"
     with source.connect() as source_connection, standby.connect() as standby_connection:
         query(source_connection, f"SET GLOBAL log_archive = '{ARCHIVE}'")
         Marketplace(source).load()
+        # One call with this row would exceed the memory budget of a leaf.
+        query(source_connection, "CREATE TABLE marketplace.large (id INT KEY, data LONGBLOB)")
+        query(source_connection, "INSERT INTO marketplace.large VALUES (1, REPEAT(MD5(1), 900000))")
+        expected_checksum = query(source_connection, checksum)
         query(standby_connection, f"START STANDBY FROM '{ARCHIVE}'")
     wait_until(lambda: read_lag_metric(standby) > 0, "the lag metric")
     assert lose_region(source, standby, 1, rate=1000, steady_seconds=1).missing_early_ids == []
     wait_until(lambda: read_lag_metric(standby) == 0, "the end of the lag metric")
+    with standby.connect() as connection:
+        assert query(connection, checksum) == expected_checksum
