@@ -22,7 +22,8 @@ def measure_load(cluster: Cluster, marketplace: Marketplace, rate: int, duration
     """The lag is the age of the last moment to which the whole cluster can be restored."""
     roles = ("aggregator", "leaf")
     initial_cpu = {role: get_cpu_seconds(cluster, role) for role in roles}
-    run = marketplace.start_run(f"--rate={rate}", "--connections=64", f"--duration={duration}")
+    load = (f"--rate={rate}", "--connections=64") if rate else ("--connections=512",)
+    run = marketplace.start_run(*load, f"--duration={duration}")
     max_lag = 0.0
     with cluster.connect() as connection:
         while run.poll() is None:
@@ -33,6 +34,7 @@ def measure_load(cluster: Cluster, marketplace: Marketplace, rate: int, duration
     report = marketplace.finish_run(run)
     cpu = [get_cpu_seconds(cluster, role) - initial_cpu[role] for role in roles]
     return (
+        f"{report['statements_per_second']:.0f} statements/s; "
         f"CPU: aggregators {cpu[0]:.2f} s, leaves {cpu[1]:.2f} s; "
         f"write p99 {report['writes']['p99_ms']} ms; highest lag {max_lag:.2f} s"
     )
@@ -47,7 +49,9 @@ def start_archive(cluster: Cluster, server: S3Server, name: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=int, default=4, help="of the marketplace")
-    parser.add_argument("--rate", type=int, default=10000, help="statements a second")
+    parser.add_argument(
+        "--rate", type=int, default=10000, help="statements a second, or 0 to saturate"
+    )
     parser.add_argument("--duration", type=int, default=10, help="of each run, in seconds")
     parser.add_argument("--port", type=int, default=3306)
     options = parser.parse_args()

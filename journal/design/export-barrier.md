@@ -20,6 +20,13 @@ went, because move records are written only while a copy is stale. A job that ha
 
 The plan was to delete two older mechanisms once the log had typed records. Both stay.
 
+**Key change records.** With the records of row moves switched off, seven tests fail. In `ForcedRecoveryTest`, they are
+`OlderRowsSurviveUpdatesOfTheirShardKey`, `OlderRowsSurviveAReplaceWithAnotherShardKey`, `KeyChangeRecordsSurviveALongOutage`,
+`MovedRowsSurviveAnOldDiskWithinTheRetentionAndAreReportedAfterIt`, `NearlyFullDisksGetKeyChangeRecordsOnlyInAnOutage` and
+`CopyThatWasDroppedDuringARepairIsRepairedAgain`. The seventh, `PairRestoreTest.MovesAndGeneratedValuesOfTheLastSecondHarmNoEarlierRow`,
+has an archive. No replay from the survivors' logs was built, because those logs lack what it needs. The source partition logs only the
+deletion, not the moved row. And the records are kept for a day or a whole outage, while a busy log is kept for minutes.
+
 **The backup's change capture** records the keys of changed rows in the partition itself, so it migrates and fails over with the rows.
 Without an archive, the log cannot do that. Its default retention covers minutes under a heavy load, a backup of a full leaf takes
 about 8 minutes, and a copy that a migration has created has no earlier log. Sorted index builds use the same mechanism, so removing

@@ -17,6 +17,7 @@ from tests.faults.aggregator_scenarios import (
     run_without_master,
     split_cluster,
 )
+from tests.faults.archive_scenarios import promote_standby
 from tests.faults.change_scenarios import (
     back_up,
     back_up_in_parallel,
@@ -178,6 +179,7 @@ STATEMENT_SCENARIOS: dict[str, Scenario] = {
     "table-lock-holder-freeze": partial(fail_lock_holder, fault=freeze),
     **HEAVY_SCENARIOS,
     "backup-parallel": partial(back_up_in_parallel, seconds=10),
+    "standby": partial(promote_standby, seconds=6),
     "primary-key": partial(change_keys, seconds=3, has_faults=False, is_primary=True),
     "primary-key-with-faults": partial(change_keys, seconds=8, has_faults=True, is_primary=True),
     "foreign-key": partial(change_keys, seconds=3, has_faults=False, is_primary=False),

@@ -87,6 +87,7 @@ def run_scenarios(scenarios, output_directory):
         ),
         pytest.param(["large-transactions-with-faults", "bulk-load"], id="large-statements"),
         pytest.param(["table-locks", "table-lock-holder-freeze"], id="table-locks"),
+        pytest.param(["standby"], id="standby"),
         pytest.param(["clock-server-faults"], id="cluster-clock"),
     ],
 )

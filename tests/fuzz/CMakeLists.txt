@@ -1,5 +1,6 @@
 twinleaf_add_library(fuzz_targets twinleaf_stepped_database twinleaf_mysql twinleaf_rpc
-                     twinleaf_binlog twinleaf_master twinleaf_storage twinleaf_transaction)
+                     twinleaf_archive twinleaf_binlog twinleaf_master twinleaf_storage
+                     twinleaf_transaction)
 target_compile_definitions(twinleaf_fuzz_targets
                            PRIVATE SEED_SCRIPT_PATH="${CMAKE_CURRENT_SOURCE_DIR}/seeds.sql")
 

@@ -48,6 +48,10 @@ std::vector<std::string> MakeLogSeeds();
 void FuzzBinaryLogInput(std::string_view input);
 std::vector<std::string> MakeBinaryLogSeeds();
 
+// archive_target.cc
+void FuzzLogArchive(std::string_view input);
+std::vector<std::string> MakeLogArchiveSeeds();
+
 // lsm_target.cc
 void FuzzLsmFiles(std::string_view input);
 std::vector<std::string> MakeLsmSeeds();
@@ -65,6 +69,7 @@ inline constexpr Target kTargets[] = {
     {"cluster_map", FuzzClusterMap, MakeClusterMapSeeds},
     {"log_records", FuzzLogRecords, MakeLogRecordSeeds},
     {"log_recovery", FuzzLogRecovery, MakeLogSeeds},
+    {"log_archive", FuzzLogArchive, MakeLogArchiveSeeds},
     {"binary_log", FuzzBinaryLogInput, MakeBinaryLogSeeds},
     {"lsm_files", FuzzLsmFiles, MakeLsmSeeds},
     {"witness_input", FuzzWitnessInput, MakeWitnessSeeds},

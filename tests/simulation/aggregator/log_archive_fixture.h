@@ -43,12 +43,12 @@ class LogArchiveFixture : public ClusterFixture {
   }
 
   // Runs concurrent transfers through all aggregators but the first, until StopTransfers().
-  void StartTransfers(Duration max_pause) {
+  void StartTransfers(Duration max_pause, int client_count = 4) {
     are_transfers_stopped_ = false;
     transfer_fibers_.emplace(cluster_->client_environment().loop);
-    cluster_->client_environment().loop->Post([this, max_pause] {
-      for (const int index : {1, 2, 1, 2}) {
-        transfer_fibers_->Start([this, index, max_pause] { RunTransfers(index, max_pause); });
+    cluster_->client_environment().loop->Post([this, max_pause, client_count] {
+      for (int i = 0; i < client_count; ++i) {
+        transfer_fibers_->Start([this, i, max_pause] { RunTransfers(1 + i % 2, max_pause); });
       }
     });
     EXPECT_TRUE(cluster_->WaitUntil([this] { return transfer_fibers_->size() != 0; }));

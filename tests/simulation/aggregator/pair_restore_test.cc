@@ -118,6 +118,42 @@ TEST_F(PairRestoreTest, LosesOnlyTheLastSecondsAndReportsEachCutTransaction) {
   EXPECT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
 }
 
+TEST_F(PairRestoreTest, UndoStatementsReverseTheCutTransactions) {
+  StartBank();
+  Execute("SET GLOBAL log_bin = ON");
+  Execute("INSERT INTO accounts SELECT -id, 0 FROM transfers WHERE id < -90");
+  // The leaves learn from the transfers that the balances are counters.
+  StartTransfers(10ms);
+  WaitForBaseCopies();
+  StopTransfers();
+  cluster_->RunFor(2s);
+  const std::string dump = DumpDatabase("shop");
+  bucket_->SetReachable(false);
+  Execute("BEGIN");
+  for (int id = 91; id <= 100; ++id) {
+    Execute(fmt::format("UPDATE accounts SET balance = balance + 7 WHERE id = {}", id));
+  }
+  Execute("COMMIT");
+  Execute("BEGIN");
+  Execute("UPDATE transfers SET source = id WHERE amount < 20");
+  Execute("DELETE FROM transfers WHERE id < 0 AND amount >= 80");
+  InsertTransfers(-200);
+  Execute("COMMIT");
+  cluster_->RunFor(200ms);
+  LosePair();
+  bucket_->SetReachable(true);
+  Execute(MakeForceStatement());
+  // The reversal of an increment must keep later changes of its counter.
+  Execute("UPDATE accounts SET balance = balance + 1000");
+  EXPECT_THAT(Query("SELECT undo_statement FROM twinleaf_recovery.force_1"),
+              HasSubstr("SET `balance` = `balance` - (7 - 0) WHERE `id` = "));
+  for (const TestClient::TextRow& row : std::vector(client_->rows().value())) {
+    EXPECT_EQ(Query(row[0].value()), "OK 1");
+  }
+  Execute("UPDATE accounts SET balance = balance - 1000");
+  EXPECT_EQ(DumpDatabase("shop"), dump);
+}
+
 TEST_F(PairRestoreTest, NewLeavesReplaceTheOnlyPairRepeatedly) {
   StartBank(/*leaf_count=*/2);
   Execute("BACKUP DATABASE shop TO 's3://bucket/base'");

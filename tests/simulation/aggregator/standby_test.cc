@@ -149,22 +149,25 @@ TEST_F(StandbyTest, FollowsFailuresAndMovesOfBothClustersAndLosesOnlyTheLastSeco
   ExpectConsistentEntries(0);
 }
 
-TEST_F(StandbyTest, AppliesConcurrentIncrementsExactlyOnce) {
+TEST_F(StandbyTest, ConcurrentIncrementsAreCutInCommitOrder) {
   StartArchivedCluster(options_);
   CreateBank();
-  cluster_->RunFor(2500ms);
-  // The base copies have some of the transactions that are in flight.
-  StartTransfers(2ms);
-  WaitForBaseCopies();
-  SwitchToNewStandby();
-  RunBothClusters(2s);
-  // Each transaction of the standby now lasts long enough to be cut by the failure.
-  cluster_->fabric().SetLatency(20ms, 40ms);
-  RunBothClusters(700ms);
-  cluster_->GetLeaf(1).LosePower();
-  PromoteStandby();
-  EXPECT_EQ(ListWrongBalances("shop"), "");
-  EXPECT_EQ(Query("SELECT COUNT(*) > 300 FROM transfers"), "1");
+  // The decisions of the transfers overtake each other, also while the base copies are taken.
+  cluster_->fabric().SetLatency(100us, 20ms);
+  StartTransfers(1ms, /*client_count=*/16);
+  cluster_->RunFor(12s);
+  StopTransfers();
+  options_.aggregator_count = 1;
+  int promotion_count = 0;
+  for (;; ++promotion_count) {
+    ASSERT_EQ(bucket_->RemoveFile(ListArchiveFiles("/points/").back()), OkStatus());
+    SwitchToNewStandby();
+    if (!Query("PROMOTE STANDBY").starts_with("OK")) break;
+    EXPECT_EQ(ListWrongBalances("shop"), "");
+    SwitchCluster();
+  }
+  EXPECT_THAT(Query("SHOW STANDBY STATUS"), HasSubstr("no usable base copy"));
+  EXPECT_GT(promotion_count, 12);
 }
 
 TEST_F(StandbyTest, SchemaChangesAreAtomic) {
@@ -198,7 +201,9 @@ TEST_F(StandbyTest, InterruptedCopiesAndPassesContinue) {
   for (int id = 0; id < 100; ++id) {
     if (id == 50) WaitForBaseCopies();
     Execute(fmt::format("INSERT INTO t VALUES ({0}, 0, REPEAT({0}, 30000))", id));
+    Execute("BEGIN");
     Execute(fmt::format("UPDATE t SET n = n + 1 WHERE id = {}", id % 4));
+    Execute("COMMIT");
   }
   cluster_->RunFor(2s);
   const std::string dump = DumpDatabase("shop");
