@@ -6,6 +6,8 @@
 #include <errmsg.h>
 #include <fcntl.h>
 #include <mysql.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -110,6 +112,9 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
       if (descriptor_ < 0) {
         descriptor_ = mysql_get_socket(mysql_);
         loop_->Watch(descriptor_, this);
+        // Otherwise the login after a TLS handshake waits for a delayed acknowledgement.
+        const int is_enabled = 1;
+        setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
       }
       socket_event_.Wait();
       awaited = resume(&result, handle, awaited & (MYSQL_WAIT_READ | MYSQL_WAIT_WRITE));

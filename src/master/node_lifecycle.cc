@@ -96,11 +96,13 @@ const Node* FindPredecessor(const ClusterState& state, const Node& description) 
 void RegisterNode(MapEditor& editor, const Node& description) {
   ClusterState& state = editor.state();
   if (!CheckRegistration(state, description).ok()) return;
+  const bool is_witness_only = description.assignment() == Node::WITNESS;
   if (editor.FindNode(description.id()) == nullptr) {
     Node added;
     added.set_id(description.id());
     added.set_role(description.role());
-    added.set_assignment(description.assignment() == Node::SPARE ? Node::SPARE : Node::MEMBER);
+    added.set_assignment(is_witness_only || description.assignment() == Node::SPARE ? Node::SPARE
+                                                                                    : Node::MEMBER);
     added.set_awaits_partitions(added.role() == Node::LEAF && added.assignment() == Node::MEMBER);
     if (added.role() == Node::AGGREGATOR) added.set_ordinal(FindFreeOrdinal(state));
     PutNode(state, added);
@@ -113,6 +115,7 @@ void RegisterNode(MapEditor& editor, const Node& description) {
     editor.AddEvent("node_joined", description.name(), description.address());
   }
   Node& node = *editor.FindNode(description.id());
+  if (is_witness_only && node.assignment() == Node::SPARE) node.set_assignment(Node::WITNESS);
   node.set_name(description.name());
   node.set_address(description.address());
   node.set_mysql_address(description.mysql_address());

@@ -126,7 +126,8 @@ std::map<NodeId, NodeId> FindActingPartners(const ClusterState& state) {
   for (const Node& node : state.nodes()) {
     if (node.partner_id() != 0) {
       partner_ids[node.id()] = node.partner_id();
-    } else if (node.role() == Node::LEAF && node.assignment() != Node::SPARE) {
+    } else if (node.role() == Node::LEAF && node.assignment() != Node::SPARE &&
+               node.assignment() != Node::WITNESS) {
       shared_counts.try_emplace(node.id());
     }
   }

@@ -48,6 +48,7 @@ Node DescribeNode(const ControlAgent::Options& options, const NodeIdentity& iden
   node.set_min_cluster_version(options.release.versions.min);
   node.set_max_cluster_version(options.release.versions.max);
   if (options.is_spare) node.set_assignment(Node::SPARE);
+  if (options.is_witness_only) node.set_assignment(Node::WITNESS);
   return node;
 }
 

@@ -58,6 +58,8 @@ class ControlAgent {
     uint32_t shard_count = 0;
     // Only a leaf's first join reads this.
     bool is_spare = false;
+    // Applies to a new leaf and to a spare.
+    bool is_witness_only = false;
     // Any nodes of the cluster. Needed only until the node has joined once.
     std::vector<std::string> join_addresses;
     io::TlsContext* tls_context = nullptr;

@@ -62,7 +62,7 @@ function getPairState(leaves) {
   if (sumField(leaves, "single_copy_count") > 0) return ["degraded", "single copy"];
   if (sumField(leaves, "shedRate") > 0) return ["degraded", "shedding load"];
   if (sumField(leaves, "copy_count") > 0) return ["healthy", "healthy"];
-  return ["idle", leaves[0].assignment === "spare" ? "spare" : "empty"];
+  return ["idle", ["spare", "witness"].includes(leaves[0].assignment) ? leaves[0].assignment : "empty"];
 }
 
 function renderPair(leaves) {
@@ -110,6 +110,7 @@ function renderHeader(report) {
     Aggregators: countReachable(report.aggregators),
     Partitions: report.partitions.length,
     Master: master?.name ?? "none",
+    "Survives the loss of any zone": report.critical_failure_domains.length === 0 ? "yes" : "no",
   };
   replaceChildren(
     "summary",

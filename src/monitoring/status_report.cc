@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "topology/failure_domains.h"
+
 namespace twinleaf::monitoring {
 namespace {
 
@@ -52,6 +54,14 @@ json DescribeAggregators(const topology::ClusterStatus& status) {
                            {"is_master", node.id() == status.master_id}});
   }
   return aggregators;
+}
+
+json ListCriticalDomains(const topology::ClusterMap& map) {
+  json names = json::array();
+  for (const auto& [name, domain] : topology::AnalyzeFailureDomains(map)) {
+    if (!domain.outage_cause.empty()) names.push_back(name);
+  }
+  return names;
 }
 
 // Each element is the name of the partition's primary and that copy's request count.
@@ -131,6 +141,7 @@ json BuildStatusReport(const topology::ClusterStatus& status, MonotonicTime samp
           {"unavailable_partition_count", status.CountUnavailablePartitions()},
           {"single_copy_partition_count", status.CountSingleCopyPartitions()},
           {"aggregators", DescribeAggregators(status)},
+          {"critical_failure_domains", ListCriticalDomains(*status.map)},
           {"pairs", DescribePairs(leaves)},
           {"partitions", DescribePartitions(status, leaves)},
           {"events", DescribeEvents(status.map->state())}};

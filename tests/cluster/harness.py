@@ -156,9 +156,11 @@ class Cluster:
     def relaunch_node(
         self, name: str, arguments: Sequence[str] = (), prepare: Callable[[], None] | None = None
     ) -> None:
-        """Kills a node and starts it with more `arguments`. `prepare` runs in the new process."""
+        """Kills a node and starts it with other `arguments`. `prepare` runs in the new process."""
         old_process = Path(f"/proc/{self.get_pid(name)}")
         command = (old_process / "cmdline").read_text().split("\0")[:-1]
+        replaced = tuple(text.partition("=")[0] + "=" for text in arguments if "=" in text)
+        command = [text for text in command if not text.startswith(replaced)]
         group = old_process.stat().st_gid
         self.kill_node(name)
         with (self.directory / f"{name}.log").open("a") as log:
