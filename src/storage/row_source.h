@@ -25,6 +25,9 @@ class RowSource {
     return CreateCursor(range, direction, mode, is_speculative);
   }
 
+  // Returns whether the cursors implement NextBatch(), and allow its calls between those of Next().
+  virtual bool HasBatchCursors() const { return false; }
+
  private:
   virtual std::unique_ptr<Cursor> CreateCursor(const KeyRange& range, ScanDirection direction,
                                                ReadMode mode, bool is_speculative) const = 0;

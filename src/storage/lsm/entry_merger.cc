@@ -1,5 +1,6 @@
 #include "storage/lsm/entry_merger.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace twinleaf::storage {
@@ -22,6 +23,34 @@ const StoredEntry* EntryMerger::Next() {
     AdvanceInput(0);
   }
   return status_.ok() && !inputs_.empty() ? inputs_[0].entries.data() : nullptr;
+}
+
+EntrySource::Batch EntryMerger::TakeBufferedEntries() {
+  for (const Input& input : inputs_) {
+    if (&input != inputs_.data() &&
+        (!may_have_equal_keys_ || input.entries.front().key != inputs_[0].entries.front().key))
+      break;
+    if (input.entries.size() == 1) return {};
+  }
+  Next();
+  EntrySource::Batch entries = inputs_[0].entries;
+  if (inputs_.size() > 1) {
+    const std::string_view limit = inputs_[1].entries.front().key;
+    const auto precedes_limit = [&](const StoredEntry& entry) {
+      return is_forward_ ? entry.key < limit : entry.key > limit;
+    };
+    if (!precedes_limit(entries.back())) {
+      // Sources that overlap here tend to alternate, so the search starts at the front.
+      size_t end = 1;
+      while (end < entries.size() && precedes_limit(entries[end])) end *= 2;
+      entries = {
+          entries.begin(),
+          std::partition_point(entries.begin() + end / 2 + 1,
+                               entries.begin() + std::min(end, entries.size()), precedes_limit)};
+    }
+  }
+  inputs_[0].entries = inputs_[0].entries.subspan(entries.size() - 1);
+  return entries;
 }
 
 bool EntryMerger::ReadBatch(Input& input) {

@@ -22,6 +22,11 @@ class EntryMerger {
   // The entry is valid until the next call. Returns null at the end, or after an error.
   const StoredEntry* Next();
 
+  // Returns the entries that Next() would return next, as far as they are consecutive in one source
+  // and no source must read another batch. So the entries since the last Next(), which must have
+  // returned one, stay valid.
+  EntrySource::Batch TakeBufferedEntries();
+
   const Status& status() const { return status_; }
 
  private:

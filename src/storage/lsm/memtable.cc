@@ -1,7 +1,8 @@
 #include "storage/lsm/memtable.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <utility>
 
@@ -15,6 +16,8 @@ namespace {
 constexpr size_t kBytesPerFilterWord = 256;
 // A seek costs about as much as this many steps over the versions of a key.
 constexpr size_t kMaxVersionStepCount = 8;
+constexpr size_t kFirstBatchSize = 8;
+constexpr size_t kMaxBatchSize = 64;
 
 uint64_t GetFilterMask(uint64_t hash) {
   uint64_t mask = 0;
@@ -32,12 +35,18 @@ std::string_view GetBytes(const T& value) {
 class Memtable::Source final : public EntrySource {
  public:
   Source(std::shared_ptr<const Memtable> memtable, const ScanRequest& request)
-      : memtable_(std::move(memtable)), request_(request), iterator_(&memtable_->tree_) {
+      : memtable_(std::move(memtable)),
+        request_(request),
+        iterator_(&memtable_->tree_),
+        entries_(kFirstBatchSize) {
     request.is_forward() ? iterator_.Seek({request.bounds.begin, kLatestSequence})
                          : iterator_.SeekBefore({request.bounds.end, kLatestSequence});
   }
 
   StatusOr<Batch> ReadBatch() override {
+    if (std::exchange(has_read_batch_, true) && entries_.size() < kMaxBatchSize &&
+        request_.mode == ReadMode::kBlocking)
+      entries_.resize(2 * entries_.size());
     size_t entry_count = 0;
     for (size_t key_count = 0; entry_count < entries_.size() && iterator_.is_valid(); ++key_count) {
       if (key_count == kMaxCacheOnlySkipCount && request_.mode == ReadMode::kCacheOnly) {
@@ -74,7 +83,8 @@ class Memtable::Source final : public EntrySource {
   const std::shared_ptr<const Memtable> memtable_;
   const ScanRequest request_;
   EntryTree::Iterator iterator_;
-  std::array<StoredEntry, 8> entries_;
+  absl::InlinedVector<StoredEntry, kFirstBatchSize> entries_;
+  bool has_read_batch_ = false;
 };
 
 Memtable::Memtable(size_t expected_size, BlockPool* pool)

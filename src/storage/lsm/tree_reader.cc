@@ -42,7 +42,7 @@ class TreeCursor final : public Cursor {
         if (merger_) status_ = merger_->status();
         if (!status_.ok() || remaining_bounds_.empty()) break;
         StartNextPart();
-      } else if (entry->is_deletion || entry->sequence < min_sequence_) {
+      } else if (IsDeleted(*entry)) {
         if (++skip_count == max_skip_count_) status_ = GetCacheMissError();
       } else if (entry->value.size() > kMaxCacheOnlyValueSize &&
                  request_.mode == ReadMode::kCacheOnly) {
@@ -56,7 +56,27 @@ class TreeCursor final : public Cursor {
     return false;
   }
 
+  std::span<const Entry> NextBatch() override {
+    if (request_.mode == ReadMode::kCacheOnly) return Cursor::NextBatch();
+    if (!Next()) return {};
+    if (batch_.empty()) batch_.resize(1);
+    batch_[0] = {key_, value_};
+    size_t row_count = 1;
+    for (EntrySource::Batch entries; !(entries = merger_->TakeBufferedEntries()).empty();) {
+      if (batch_.size() < row_count + entries.size()) batch_.resize(row_count + entries.size());
+      for (const StoredEntry& entry : entries) {
+        batch_[row_count] = {entry.key, entry.value};
+        row_count += IsDeleted(entry) ? 0 : 1;
+      }
+    }
+    return std::span(batch_).first(row_count);
+  }
+
  private:
+  bool IsDeleted(const StoredEntry& entry) const {
+    return entry.is_deletion || entry.sequence < min_sequence_;
+  }
+
   void StartNextPart() {
     KeyBounds& part = request_.bounds = remaining_bounds_;
     for (const RangeDeletion* deletion : deletions_) {
@@ -91,6 +111,7 @@ class TreeCursor final : public Cursor {
   std::vector<const RangeDeletion*> deletions_;
   Sequence min_sequence_ = 0;
   std::optional<EntryMerger> merger_;
+  std::vector<Entry> batch_;
 };
 
 }  // namespace

@@ -29,6 +29,7 @@ class TreeReader final : public RowSource {
       : version_(std::move(version)), sequence_(sequence) {}
 
   StatusOr<bool> Get(std::string_view key, ReadMode mode, std::string* value) const override;
+  bool HasBatchCursors() const override { return true; }
 
   // Like Scan(), but a blocking cursor bypasses the caches, also that of the operating system.
   std::unique_ptr<Cursor> ScanUncached(const KeyRange& range, ScanDirection direction,

@@ -22,6 +22,10 @@ constexpr size_t kReadAheadSize = Page::kCapacity * 3 / 4;
 // often still enter soon, and the many that are read once cost less and evict less.
 constexpr uint32_t kFullTreeAdmissionPeriod = 2;
 constexpr size_t kMaxShortScanSize = Page::kCapacity;
+// After rows that the tree has neither had nor taken, a scan ignores the tree for this many times
+// their size. That saves their copies, and the seek that follows each cached row.
+constexpr size_t kBypassGrowthFactor = 4;
+constexpr size_t kMaxBypassSize = 1 << 20;
 
 template <typename Entries>
 void DecodeEntries(std::string_view rows, Entries* entries) {
@@ -54,11 +58,13 @@ class PageReader::PageCursor final : public BatchCursor {
 
   std::span<const Entry> NextBatch() override {
     while (range_.begin < range_.end) {
+      if (bypass_size_ > 0) return ReadWithoutCopying();
       const PageTree::Lookup lookup = reader_.pages_->ReadBatch(
           &range_, direction_, reader_.GetVersion(), page_row_limit_, &batch_);
       if (lookup == PageTree::Lookup::kHit) {
         source_.reset();
         has_missed_ = false;
+        unfilled_size_ /= 2;
         if (!batch_.entries.empty()) {
           page_row_limit_ = std::min(4 * page_row_limit_, kMaxBatchRowCount);
         }
@@ -87,6 +93,7 @@ class PageReader::PageCursor final : public BatchCursor {
       if (may_fill && is_first_miss && !reader_.pages_->IsHalfFull() && ReadAhead(**engine))
         return true;
       source_ = (*engine)->Scan(range_, direction_, mode_);
+      has_source_batches_ = (*engine)->HasBatchCursors() && mode_ == ReadMode::kBlocking;
     }
     const bool is_cacheable = ReadRows(*source_, range_, source_row_limit_, kMaxSourceBatchSize);
     // An error matters only if the caller reads as far as it.
@@ -96,9 +103,37 @@ class PageReader::PageCursor final : public BatchCursor {
     }
     source_row_limit_ = std::min(2 * source_row_limit_, kMaxBatchRowCount);
     source_size_ += fill_.rows.size();
-    if (may_fill && is_cacheable && AdmitFill()) reader_.OfferFill(fill_);
+    if (may_fill && is_cacheable && AdmitFill()) {
+      reader_.OfferFill(fill_);
+      unfilled_size_ = 0;
+    } else if (unfilled_size_ += fill_.rows.size();
+               has_source_batches_ && unfilled_size_ > kMaxShortScanSize) {
+      bypass_size_ = std::min(kBypassGrowthFactor * unfilled_size_, kMaxBypassSize);
+      unfilled_size_ += bypass_size_;
+      source_row_limit_ = kFirstBatchRowCount;
+    }
     TakeRows();
     return true;
+  }
+
+  // Returns the next batch of `source_` as it is.
+  std::span<const Entry> ReadWithoutCopying() {
+    const std::span<const Entry> rows = source_->NextBatch();
+    if (rows.empty()) {
+      status_ = source_->status();
+      range_.end.clear();
+      return {};
+    }
+    batch_.entries.resize(rows.size());
+    size_t size = 0;
+    std::ranges::transform(rows, batch_.entries.begin(), [&](const Entry& row) {
+      size += row.key.size() + row.value.size();
+      return Entry{{row.key.begin() + kPartitionPrefixSize, row.key.end()}, row.value};
+    });
+    bypass_size_ -= std::min(size, bypass_size_);
+    if (bypass_size_ == 0 && is_forward()) range_.begin.assign(rows.back().key).push_back('\0');
+    if (bypass_size_ == 0 && !is_forward()) range_.end = rows.back().key;
+    return batch_.entries;
   }
 
   bool AdmitFill() {
@@ -183,6 +218,9 @@ class PageReader::PageCursor final : public BatchCursor {
   bool has_missed_ = false;          // Since the last cached page.
   size_t source_size_ = 0;           // Of all rows from the engine.
   std::optional<bool> is_admitted_;  // As a short read.
+  bool has_source_batches_ = false;
+  size_t unfilled_size_ = 0;  // Of the recent rows from the engine that the tree has not taken.
+  size_t bypass_size_ = 0;    // The bytes that are left to read without asking the tree.
 };
 
 std::unique_ptr<Cursor> PageReader::Scan(PartitionId partition, const KeyRange& range,

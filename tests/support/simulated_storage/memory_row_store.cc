@@ -73,7 +73,17 @@ class MemoryReader final : public storage::RowReader {
       return true;
     }
 
+    std::span<const Entry> NextBatch() override {
+      const size_t max_size = std::min(2 * batch_.size() + 1, kMaxBatchSize);
+      batch_.clear();
+      while (batch_.size() < max_size && Next()) batch_.push_back({key_, value_});
+      return batch_;
+    }
+
    private:
+    static constexpr size_t kMaxBatchSize = 140;
+
+    std::vector<Entry> batch_;
     std::shared_ptr<const Rows> rows_;
     ScanDirection direction_;
     Status miss_;

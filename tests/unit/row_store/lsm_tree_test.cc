@@ -311,10 +311,16 @@ class LsmTreeModelTest : public LsmTreeTest {
     auto end = rows.lower_bound(range.end);
     const auto cursor =
         reader.Scan(range, is_forward ? ScanDirection::kForward : ScanDirection::kBackward, mode);
-    while (cursor->Next()) {
-      ASSERT_TRUE(begin != end);
-      const auto& row = is_forward ? *begin++ : *--end;
-      ASSERT_TRUE(cursor->key() == row.first && cursor->value() == row.second);
+    // The base class gives the one row of Next().
+    const auto read_batch = [&] {
+      return random() % 2 == 0 ? cursor->NextBatch() : cursor->Cursor::NextBatch();
+    };
+    for (auto batch = read_batch(); !batch.empty(); batch = read_batch()) {
+      for (const Cursor::Entry& entry : batch) {
+        ASSERT_TRUE(begin != end);
+        const auto& row = is_forward ? *begin++ : *--end;
+        ASSERT_TRUE(entry.key == row.first && entry.value == row.second);
+      }
     }
     if (is_miss(cursor->status())) return;
     ASSERT_EQ(cursor->status(), OkStatus());

@@ -497,6 +497,35 @@ TEST_P(RowStoreTest, LongScanOfASnapshotFillsTheCache) {
   EXPECT_EQ(rows.size(), 1001);
 }
 
+TEST_P(RowStoreTest, LongScanThatBypassesTheCacheReturnsEachRowOnce) {
+  Rows expected;
+  for (int i = 0; i < 3000; ++i) {
+    // The cache refuses the batches with a large row.
+    const auto row =
+        expected
+            .emplace(fmt::format("key{:04}", i), std::string(i % 90 == 0 ? 2000 : 50, 'a' + i % 26))
+            .first;
+    Apply(1, MakePut(row->first, row->second));
+  }
+  Checkpoint();
+  Reopen();
+  for (int i = 0; i < 3000; i += 7) {
+    const std::string key = fmt::format("key{:04}", i);
+    Apply(1, MakePut(key, expected[key] += "new"));
+  }
+  const std::shared_ptr<RowReader> snapshot = store->CreateSnapshot();
+  Apply(1, MakePut("key1500", "later"));
+  for (const ScanDirection direction :
+       {ScanDirection::kForward, ScanDirection::kBackward, ScanDirection::kForward}) {
+    EXPECT_TRUE(ReadRows(*snapshot, 1, {}, direction) == expected);
+    size_t row_count = 0;
+    for (const auto cursor = snapshot->Scan(1, {}, direction, ReadMode::kBlocking); cursor->Next();)
+      ++row_count;
+    EXPECT_EQ(row_count, expected.size());
+    loop.RunPostedTasks();
+  }
+}
+
 TEST_P(RowStoreTest, SnapshotOnAnotherThreadIgnoresLaterWrites) {
   std::mt19937_64 random(1);
   Rows rows;
