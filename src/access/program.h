@@ -220,6 +220,9 @@ class LoadedProgram {
 
   // If it fails, its writes are discarded. It has no other side effects, so it can run again.
   virtual Status Run(ProgramContext& context) const = 0;
+
+  // Returns false for the programs of background work, such as backups and index builds.
+  virtual bool IsPartOfStatement() const { return false; }
 };
 
 // Decodes Program::code, which is untrusted input.

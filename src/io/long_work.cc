@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <utility>
 
 #include "base/interruption.h"
 
@@ -12,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSliceDuration = 500us;
 constexpr size_t kSlicesPerIteration = 2;
+constexpr double kMinQueryShare = 0.06;
 constexpr Duration kInterruptCheckPeriod = 20ms;
 
 constexpr Duration kMemoryPollPeriod = 5ms;
@@ -19,6 +21,17 @@ constexpr int kProgressCheckPollCount = 1s / kMemoryPollPeriod;
 constexpr int kMaxPollCount = 30s / kMemoryPollPeriod;
 
 }  // namespace
+
+LongWorkScheduler::LongWorkScheduler(const Environment& environment)
+    : environment_(environment), query_pacer_(/*thread_count=*/1, kMinQueryShare) {}
+
+uint64_t LongWorkScheduler::GetTaskNumber() {
+  if (!std::exchange(is_task_watched_, true)) {
+    ++task_number_;
+    environment_.loop->Defer([this] { is_task_watched_ = false; });
+  }
+  return task_number_;
+}
 
 void LongWorkScheduler::Yield() {
   FiberEvent event;
@@ -74,6 +87,19 @@ MonotonicTime TimeSlice::YieldIfExpired(LongWorkScheduler& scheduler) {
   if (now - *start_time_ < kSliceDuration) return now;
   scheduler.Yield();
   return start_time_.emplace(scheduler.GetTime());
+}
+
+MonotonicTime TimeSlice::PaceQuery(LongWorkScheduler& scheduler) {
+  const MonotonicTime now = scheduler.GetTime();
+  if (task_number_ != scheduler.GetTaskNumber()) paced_query_.EstimateRunTime(now);
+  if (const Duration pause = paced_query_.ChoosePause(now, scheduler.query_pacer_); pause > 0us) {
+    SleepFiber(pause);
+    start_time_.reset();
+  }
+  const MonotonicTime resume_time = YieldIfExpired(scheduler);
+  paced_query_.Resume(resume_time);
+  task_number_ = scheduler.GetTaskNumber();
+  return resume_time;
 }
 
 Status WaitForMemory(std::string_view subject, size_t size, MemoryReservation& reservation) {

@@ -2,6 +2,7 @@
 #define TWINLEAF_IO_LONG_WORK_H_
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <optional>
 #include <string_view>
@@ -12,6 +13,7 @@
 #include "base/time.h"
 #include "io/environment.h"
 #include "io/fiber.h"
+#include "io/query_pacer.h"
 
 namespace twinleaf::io {
 
@@ -19,7 +21,7 @@ namespace twinleaf::io {
 // loop, and calls that wait must be made on a fiber. It must live until the runtime stops.
 class LongWorkScheduler {
  public:
-  explicit LongWorkScheduler(const Environment& environment) : environment_(environment) {}
+  explicit LongWorkScheduler(const Environment& environment);
   LongWorkScheduler(const LongWorkScheduler&) = delete;
   LongWorkScheduler& operator=(const LongWorkScheduler&) = delete;
 
@@ -48,10 +50,17 @@ class LongWorkScheduler {
   MonotonicTime GetTime() const { return environment_.clock->GetMonotonicTime(); }
 
  private:
+  friend class TimeSlice;
+
   void ResumeFibers();
+  // Returns a number that differs from all earlier results if any fiber was suspended since.
+  uint64_t GetTaskNumber();
 
   const Environment environment_;
   std::deque<FiberEvent*> waiters_;
+  QueryPacer query_pacer_;
+  uint64_t task_number_ = 0;
+  bool is_task_watched_ = false;
 };
 
 // The share of its loop that one fiber takes at a time.
@@ -59,9 +68,17 @@ class TimeSlice {
  public:
   // Yields if the slice, which starts with the first call, has expired. Returns the present time.
   MonotonicTime YieldIfExpired(LongWorkScheduler& scheduler);
+  // The same for a query, which also pauses as its QueryPacer demands.
+  MonotonicTime PaceQuery(LongWorkScheduler& scheduler);
+  // Reports the end of a statement to that pacer.
+  void EndStatement(LongWorkScheduler& scheduler) const {
+    if (!paced_query_.IsLong()) scheduler.query_pacer_.CountShortRequests(1);
+  }
 
  private:
   std::optional<MonotonicTime> start_time_;
+  PacedQuery paced_query_;
+  uint64_t task_number_ = 0;  // At the last PaceQuery().
 };
 
 // Resizes `reservation`, and suspends the fiber while the budget lacks the room. Returns

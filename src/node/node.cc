@@ -9,12 +9,16 @@
 #include "base/errors.h"
 #include "execution/fragment/leaf_program.h"
 #include "execution/write/increment_update.h"
+#include "io/query_pacer.h"
 #include "jobs/job_threads.h"
 
 namespace twinleaf::node {
 namespace {
 
 using Priority = io::Runtime::Priority;
+
+// Of a core, for each shard.
+constexpr double kMinQueryShare = 0.2;
 
 // Leaves a quarter of the default vm.max_map_count for commits and everything else.
 constexpr size_t kMaxLeafFiberCount = 24000;
@@ -37,6 +41,7 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
   TL_RETURN_IF_ERROR(OpenWitness());
   const uint32_t shard_count = agent_->GetShardCount();
   const uint32_t scan_parallelism = options.engine.scan_parallelism;
+  options.engine.query_pacer = std::make_shared<io::QueryPacer>(shard_count, kMinQueryShare);
   auto& scan_environments = options.scan_environments;
   for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
     scan_environments.push_back(

@@ -87,6 +87,7 @@ void Session::BeginStatement() {
 void Session::EndStatement(const Status& status, const ResultWriter& result) {
   const Duration duration = thread_->GetTime() - start_time_;
   thread_->statistics().RecordStatement(statement_class_, duration, status);
+  time_slice_.EndStatement(thread_->long_work());
   if (duration > settings().long_query_time) [[unlikely]] {
     LogSlowStatement(*this, shape_, duration, status, result);
   }
@@ -236,7 +237,9 @@ void Session::Interrupt() {
 }
 
 Status Session::CheckInterrupt() {
-  const MonotonicTime now = time_slice_.YieldIfExpired(thread_->long_work());
+  const MonotonicTime now = statement_class_ == StatementClass::kRead
+                                ? time_slice_.PaceQuery(thread_->long_work())
+                                : time_slice_.YieldIfExpired(thread_->long_work());
   if (is_interrupted_) return MakeError(errors::kInterrupted, "Query execution was interrupted");
   if (now < deadline_) return OkStatus();
   return MakeError(errors::kStatementTimeout,

@@ -92,6 +92,8 @@ class FragmentProgram : public access::LoadedProgram {
     return OkStatus();
   }
 
+  bool IsPartOfStatement() const override { return true; }
+
  private:
   Status SelectRows(uint64_t input_row, Frame& frame, ReadRowReporter& reporter) const {
     access::ProgramContext& context = *frame.program();

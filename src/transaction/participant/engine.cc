@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "io/query_pacer.h"
 #include "transaction/participant/commit/branch_recovery.h"
 #include "transaction/participant/drain.h"
 #include "transaction/participant/forwarded_writes.h"
@@ -213,6 +214,7 @@ void Engine::StartCall(Peer& peer, const Call& call, size_t fiber_count, Starter
       table_lock_fence_.AdmitProgram(peer, call.request_id, first_target, *program)) {
     if (program->kind == access::Program::Kind::kWrite)
       peer.last_write_time = iteration_start_time_;
+    if (program->kind != access::Program::Kind::kScan) ++iteration_short_call_count_;
     program->code.ok() ? start(program)
                        : shard_.SendStatus(peer, call.request_id, program->code.status());
   }
@@ -395,6 +397,8 @@ void Engine::CountRequest(Peer& peer) {
     const Duration duration = shard_.environment.clock->GetMonotonicTime() - iteration_start_time_;
     const size_t request_count = std::exchange(iteration_request_count_, 0);
     shard_.load_monitor.AddIteration(request_count, duration);
+    if (const auto& pacer = shard_.options.query_pacer)
+      pacer->CountShortRequests(std::exchange(iteration_short_call_count_, 0));
     shard_.statistics.request_count += request_count;
     shard_.statistics.total_duration += duration * request_count;
   });

@@ -118,6 +118,7 @@ class Engine final : public replication::PrimaryObserver {
   absl::flat_hash_map<rpc::Endpoint, Peer*> peers_by_endpoint_;
   PeerId next_peer_id_ = 1;
   size_t iteration_request_count_ = 0;
+  size_t iteration_short_call_count_ = 0;
   MonotonicTime iteration_start_time_;
   io::Timer tick_timer_;
   FencingBarrier fencing_barrier_{&shard_};

@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kMaxBoundedOutputSize = 256 << 10;
 constexpr size_t kStepsPerTimeSlice = 8192;
+constexpr size_t kStepsPerClockRead = 512;
 // The stack, cursors and pinned blocks of a run that waits for its receiver.
 constexpr size_t kStreamOverhead = 96 << 10;
 // A value that is looked up is also decoded and written to the output. Those two copies account for
@@ -88,12 +89,25 @@ void ScanSignals::WakeRun() {
 
 Status StreamingRun::CountRows(size_t row_count) {
   step_count_ += row_count;
-  if (step_count_ - slice_start_step_count_ < kStepsPerTimeSlice) return OkStatus();
+  if (step_count_ - std::max(paced_step_count_, slice_start_step_count_) < kStepsPerClockRead)
+    return OkStatus();
+  paced_step_count_ = step_count_;
+  const std::optional<Duration> pause = ChoosePause();
+  if (!pause) return OkStatus();
   slice_start_step_count_ = step_count_;
-  const Duration pause =
-      pacer_.EndTimeSlice(clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration());
-  pause > Duration() ? io::SleepFiber(pause) : io::YieldFiber();
+  *pause > Duration() ? io::SleepFiber(*pause) : io::YieldFiber();
+  paced_query_.Resume(clock_.GetMonotonicTime());
   return CheckCancellation();
+}
+
+std::optional<Duration> StreamingRun::ChoosePause() {
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  const Duration pause =
+      query_pacer_ == nullptr ? Duration() : paced_query_.ChoosePause(now, *query_pacer_);
+  if (pause == Duration() && step_count_ - slice_start_step_count_ < kStepsPerTimeSlice)
+    return std::nullopt;
+  return query_pacer_ == nullptr ? pacer_.EndTimeSlice(now, shard_load_.GetTotalBusyDuration())
+                                 : pause;
 }
 
 Status StreamingRun::WaitForOutcome(WriteSet& write_set) {
@@ -122,7 +136,9 @@ Status StreamingRun::FlushOutputIfFull() {
 }
 
 Status StreamingRun::SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size) {
+  paced_query_.AddRunTime(clock_.GetMonotonicTime());
   while (signals_->chunk_credit < min_credit && !signals_->is_cancelled) signals_->event.Wait();
+  paced_query_.Resume(clock_.GetMonotonicTime());
   TL_RETURN_IF_ERROR(CheckCancellation());
   --signals_->chunk_credit;
   send_chunk_(std::exchange(chunk, {}), split_chunk_size);

@@ -11,6 +11,7 @@
 #include "base/node_memory.h"
 #include "io/environment.h"
 #include "io/fiber.h"
+#include "io/query_pacer.h"
 #include "transaction/participant/admission/load_monitor.h"
 #include "transaction/participant/admission/scan_pacer.h"
 #include "transaction/participant/versions/row_view.h"
@@ -155,16 +156,17 @@ class StreamingRun final : public ReadContext {
   // The arguments are those of Reply.
   using ChunkSender = absl::AnyInvocable<void(std::string chunk, size_t split_chunk_size)>;
 
-  // `send_chunk` runs on the scan loop.
+  // `send_chunk` runs on the scan loop. Without `query_pacer`, the run has a ScanPacer of its own.
   StreamingRun(const Call* call, std::string* output, const io::Environment& shard_environment,
-               const LoadMonitor* shard_load, std::shared_ptr<ScanSignals> signals,
-               ChunkSender send_chunk)
+               const LoadMonitor* shard_load, io::QueryPacer* query_pacer,
+               std::shared_ptr<ScanSignals> signals, ChunkSender send_chunk)
       : ReadContext(call, output),
         chunk_size_(signals->window_size / signals->GetFullCredit()),
         full_credit_(signals->GetFullCredit()),
         shard_environment_(shard_environment),
         clock_(*shard_environment.clock),
         shard_load_(*shard_load),
+        query_pacer_(query_pacer),
         signals_(std::move(signals)),
         send_chunk_(std::move(send_chunk)) {}
 
@@ -182,6 +184,8 @@ class StreamingRun final : public ReadContext {
   // Waits until `min_credit` chunks may be sent, and sends `chunk`.
   Status SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size);
   Status SendOutputInParts();
+  // Returns nothing if the run keeps its turn.
+  std::optional<Duration> ChoosePause();
   Status CheckCancellation() const;
 
   size_t chunk_size_;
@@ -189,10 +193,13 @@ class StreamingRun final : public ReadContext {
   const io::Environment& shard_environment_;
   const io::Clock& clock_;
   const LoadMonitor& shard_load_;
+  io::QueryPacer* query_pacer_;
+  io::PacedQuery paced_query_;
   ScanPacer pacer_{clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration()};
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
   size_t slice_start_step_count_ = 0;
+  size_t paced_step_count_ = 0;
   StreamReservation stream_memory_;
   MemoryReservation value_memory_;
 };

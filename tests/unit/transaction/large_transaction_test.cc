@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 using PendingRecords = ScriptedCluster::PendingRecords;
 
-constexpr EngineOptions kStagingOptions{
+const EngineOptions kStagingOptions{
     .max_small_branch_size = 0, .max_unstaged_size = 0, .staged_part_size = 16};
 
 // The third value is larger than a part.

@@ -20,7 +20,7 @@ using Kind = test_support::Step::Kind;
 using PendingRecords = ScriptedCluster::PendingRecords;
 using Fault = simulated_io::SimulatedDisk::Fault;
 
-constexpr EngineOptions kSpillOptions{.max_unspilled_size = 300, .staged_part_size = 64};
+const EngineOptions kSpillOptions{.max_unspilled_size = 300, .staged_part_size = 64};
 
 std::string MakeKey(uint64_t number) { return fmt::format("k{:03}", number); }
 

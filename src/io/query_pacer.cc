@@ -1,0 +1,54 @@
+#include "io/query_pacer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace twinleaf::io {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kWindowDuration = std::chrono::milliseconds(100);
+// A query that resumes late, as after any timer, may make up for this much.
+constexpr Duration kMaxCredit = std::chrono::microseconds(500);
+constexpr double kMinLoad = 1.0 / 8;
+constexpr Duration kSliceDuration = std::chrono::microseconds(100);
+// A query that takes longer between two calls has waited for the disk or for a core.
+constexpr Duration kMaxRunDuration = std::chrono::microseconds(500);
+
+}  // namespace
+
+Duration QueryPacer::EndTimeSlice(MonotonicTime now, Duration slice_duration,
+                                  Duration* query_duration) {
+  const bool was_long = *query_duration >= kMaxShortQueryDuration;
+  *query_duration += slice_duration;
+  if (*query_duration < kMaxShortQueryDuration) return {};
+
+  const std::lock_guard lock(mutex_);
+  if (const Seconds window = now - window_start_time_; window >= kWindowDuration) {
+    const auto request_count = static_cast<double>(request_count_.exchange(0));
+    load_ = std::min(request_count / window.count() / thread_count_ / kFullRequestsPerSecond, 1.0);
+    window_start_time_ = now;
+  }
+  if (load_ < kMinLoad) return {};
+  const double core_count = thread_count_ * min_share_ / load_;
+  const Duration cost = was_long ? slice_duration : *query_duration;
+  resume_time_ = std::max(resume_time_, now - std::max(cost, kMaxCredit)) +
+                 std::chrono::round<Duration>(cost / core_count);
+  return std::max(resume_time_ - now, Duration::zero());
+}
+
+void PacedQuery::AddRunTime(MonotonicTime now) {
+  last_run_duration_ = std::min(now - last_time_.value_or(now), kMaxRunDuration);
+  slice_duration_ += last_run_duration_;
+  last_time_ = now;
+}
+
+Duration PacedQuery::ChoosePause(MonotonicTime now, QueryPacer& pacer) {
+  AddRunTime(now);
+  if (slice_duration_ < kSliceDuration) return {};
+  return pacer.EndTimeSlice(now, std::exchange(slice_duration_, {}), &query_duration_);
+}
+
+}  // namespace twinleaf::io
