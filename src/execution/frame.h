@@ -26,9 +26,13 @@
 namespace twinleaf::execution {
 
 class Frame;
+class ScanBatch;
 
 // Receives the row that the slots hold. Its error ends the producer, which returns it unchanged.
 using RowConsumer = absl::FunctionRef<Status()>;
+// Receives a batch that is not empty, and removes the rows that it has handled or does not need.
+// The RowConsumer then gets the others. See docs/internals/batch-scans.md.
+using BatchConsumer = absl::FunctionRef<Status(ScanBatch* batch)>;
 
 // What a consumer returns once it needs no more rows. Whoever passed that consumer clears it.
 inline Status StopRows() { return absl::CancelledError(); }
@@ -40,6 +44,12 @@ class Operator {
   virtual ~Operator() = default;
 
   virtual Status Run(Frame& frame, RowConsumer consume) const = 0;
+  // Like Run(), but offers the rows of a long scan to `consume_batch` first. All batches of one
+  // operator and frame are the same object.
+  virtual Status RunBatches(Frame& frame, RowConsumer consume,
+                            BatchConsumer /*consume_batch*/) const {
+    return Run(frame, consume);
+  }
 };
 
 using OperatorPointer = std::unique_ptr<const Operator>;

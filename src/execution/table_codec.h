@@ -39,12 +39,15 @@ class EntryDecoder {
     return slots_.empty() ? OkStatus() : DecodeColumns(entry_value, slots);
   }
 
+  // The slot of each stored value, or -1, and the value that it has if the entry ends before it.
+  std::span<const int32_t> slots() const { return slots_; }
+  RowView initial_values() const { return initial_values_; }
+
  private:
   friend class IndexCodec;
 
   Status DecodeColumns(std::string_view entry_value, std::span<Value> slots) const;
 
-  // The slot of each stored value, or -1, and the value that it has if the entry ends before it.
   std::vector<int32_t> slots_;
   std::vector<Value> initial_values_;
 };

@@ -16,8 +16,13 @@
 #include "types/data_type.h"
 #include "types/value.h"
 
+namespace twinleaf {
+struct ScalarVector;
+}
+
 namespace twinleaf::expression {
 
+class BatchEvaluator;
 class Expression;
 struct Function;
 using ExpressionPtr = std::shared_ptr<const Expression>;
@@ -112,6 +117,11 @@ class Expression {
   // The inner evaluation step. Returns `scratch` or a value that outlives the call, and records a
   // failure in context.error. A quotient can have more digits than type().scale.
   virtual const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const = 0;
+
+  // Computes the node for all rows of `batch`, or returns false. Only BatchEvaluator calls it.
+  virtual bool ComputeBatch(BatchEvaluator& /*batch*/, ScalarVector& /*result*/) const {
+    return false;
+  }
 
  protected:
   explicit Expression(Definition definition);

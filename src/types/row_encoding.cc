@@ -1,47 +1,11 @@
 #include "types/row_encoding.h"
 
-#include <array>
 #include <bit>
+
+#include "types/value_tags.h"
 
 namespace twinleaf {
 namespace {
-
-// The first byte of a value gives its kind and, for all but long strings, its size. Numbers are
-// little-endian.
-enum Tag : uint8_t {
-  kNullTag = 0x00,
-  kIntTag = 0x01,   // Plus the size less 1; 1 to 8 bytes of two's complement.
-  kUintTag = 0x09,  // Plus the size less 1; 1 to 8 bytes.
-  kDoubleTag = 0x11,
-  kDateTag = 0x12,  // The upper 4 bytes of the packed form.
-  kDateTimeTag = 0x13,
-  kTimestampTag = 0x14,
-  kTimeTag = 0x15,
-  kLongStringTag = 0x16,   // A varint size and the bytes. A short one is Value::IsMarked().
-  kJsonTag = 0x17,         // Likewise.
-  kLongDecimalTag = 0x18,  // Likewise, as text.
-  kDecimalTag = 0x20,      // Plus the size less 1; the scale, then 1 to 8 bytes of coefficient.
-  kSmallIntTag = 0x40,     // Plus the value, from 0 to 63.
-  kShortStringTag = 0x80,  // Plus the size, from 0 to 127.
-};
-
-constexpr uint8_t kPrefixedSize = 0xfe;
-constexpr uint8_t kInvalidSize = 0xff;
-
-// The number of bytes that follow each tag.
-constexpr auto kPayloadSizes = [] {
-  std::array<uint8_t, 256> sizes{};
-  for (int tag = 1; tag < kSmallIntTag; ++tag) sizes[tag] = kInvalidSize;
-  for (int size = 1; size <= 8; ++size) {
-    sizes[kIntTag + size - 1] = sizes[kUintTag + size - 1] = size;
-    sizes[kDecimalTag + size - 1] = size + 1;
-  }
-  sizes[kDoubleTag] = sizes[kDateTimeTag] = sizes[kTimestampTag] = sizes[kTimeTag] = 8;
-  sizes[kDateTag] = 4;
-  sizes[kLongStringTag] = sizes[kJsonTag] = sizes[kLongDecimalTag] = kPrefixedSize;
-  for (int size = 0; size < 0x80; ++size) sizes[kShortStringTag + size] = size;
-  return sizes;
-}();
 
 int GetSignedSize(int64_t number) {
   return std::bit_width(static_cast<uint64_t>(number < 0 ? ~number : number)) / 8 + 1;
@@ -53,7 +17,7 @@ void WriteTagged(int tag, uint64_t bits, int size, ByteWriter& writer) {
   writer.WriteRaw({bytes, static_cast<size_t>(1 + size)});
 }
 
-void WritePrefixed(Tag tag, std::string_view bytes, ByteWriter& writer) {
+void WritePrefixed(ValueTag tag, std::string_view bytes, ByteWriter& writer) {
   writer.WriteFixed(tag);
   writer.WriteString(bytes);
 }
@@ -78,16 +42,6 @@ void WritePrefixed(Tag tag, std::string_view bytes, ByteWriter& writer) {
   return static_cast<int64_t>(LoadUpper(bytes)) >> (64 - 8 * bytes.size());
 }
 
-[[gnu::always_inline]] inline std::string_view ReadPayload(uint8_t tag, ByteReader& reader) {
-  const uint8_t size = kPayloadSizes[tag];
-  if (size < kPrefixedSize) [[likely]] {
-    return reader.ReadRaw(size);
-  }
-  if (size == kPrefixedSize) return reader.ReadString();
-  reader.MarkFailed();
-  return {};
-}
-
 // Returns false for an invalid payload.
 [[gnu::always_inline]] inline bool DecodePayload(uint8_t tag, std::string_view payload,
                                                  Value* value) {
@@ -107,10 +61,7 @@ void WritePrefixed(Tag tag, std::string_view bytes, ByteWriter& writer) {
   } else if (tag < kDoubleTag) {
     value->SetUint(LoadUpper(payload) >> (64 - 8 * payload.size()));
   } else if (tag <= kTimeTag) {
-    static constexpr ValueKind kKinds[] = {ValueKind::kDouble, ValueKind::kDate,
-                                           ValueKind::kDateTime, ValueKind::kTimestamp,
-                                           ValueKind::kTime};
-    value->SetScalar(kKinds[tag - kDoubleTag], LoadUpper(payload));
+    value->SetScalar(kFixedSizeKinds[tag - kDoubleTag], LoadUpper(payload));
   } else if (tag == kLongStringTag) {
     *value = Value::MakeMarkedString(payload);
   } else if (tag == kJsonTag) {

@@ -94,6 +94,13 @@ class Value {
   ValueKind kind() const { return storage_.kind; }
   bool is_null() const { return kind() == ValueKind::kNull; }
 
+  // Returns whether this number, date or time has `kind` and `scale`, and GetInt() gives all of it
+  // or of its coefficient.
+  bool IsScalar(ValueKind kind, int scale) const {
+    return storage_.kind == kind && storage_.size == scale &&
+           (kind != ValueKind::kDecimal || Load<Int128>() == GetInt());
+  }
+
   bool IsMarked() const { return has_buffer() && buffer()->is_marked; }
   bool IsEnumError() const { return has_buffer() && buffer()->size == 0; }
 
@@ -133,10 +140,12 @@ class Value {
   // fits 128 bits. Otherwise returns false and changes nothing.
   bool TryAddToDecimal(const Value& number) {
     // The size of an integer is 0, which is also its scale.
-    if (kind() != ValueKind::kDecimal || has_buffer() || storage_.size != number.storage_.size)
-      return false;
-    const Int128 addend =
-        number.kind() == ValueKind::kDecimal ? number.Load<Int128>() : number.GetInt128();
+    return TryAddToDecimal(
+        number.kind() == ValueKind::kDecimal ? number.Load<Int128>() : number.GetInt128(),
+        number.storage_.size);
+  }
+  bool TryAddToDecimal(Int128 addend, int scale) {
+    if (kind() != ValueKind::kDecimal || has_buffer() || storage_.size != scale) return false;
     Int128 sum = 0;
     // Decimal cannot hold the lowest Int128.
     if (__builtin_add_overflow(Load<Int128>(), addend, &sum) ||

@@ -1,6 +1,9 @@
+#include <array>
 #include <optional>
 #include <vector>
 
+#include "execution/batch/scan_batch.h"
+#include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/spilled_groups.h"
 #include "execution/row_buffer.h"
@@ -39,7 +42,7 @@ class AggregateOperator : public Operator {
     const RowView row = frame.slots();
     std::optional<Groups> groups(std::in_place, *this, frame);
     std::unique_ptr<SpilledGroups> spilled_groups;
-    TL_RETURN_IF_ERROR(input_->Run(frame, [&]() -> Status {
+    const auto add_row = [&]() -> Status {
       const size_t group = has_keys ? groups->keys.FindOrInsert(row) : 0;
       const bool is_new = group == groups->rows.size();
       if (is_new) [[unlikely]] {
@@ -57,7 +60,17 @@ class AggregateOperator : public Operator {
         return OkStatus();
       }
       return LimitMemory(groups, spilled_groups, consume);
-    }));
+    };
+    const auto add_batch = [&](ScanBatch* batch) -> Status {
+      const size_t old_state_size = groups->state_charge.size();
+      TL_RETURN_IF_ERROR(AddBatch(*batch, *groups));
+      return groups->state_charge.size() <= old_state_size
+                 ? OkStatus()
+                 : LimitMemory(groups, spilled_groups, consume);
+    };
+    TL_RETURN_IF_ERROR(combines_rows_ && !node_.MergesStates()
+                           ? input_->RunBatches(frame, add_row, add_batch)
+                           : input_->Run(frame, add_row));
 
     if (spilled_groups != nullptr) {
       TL_RETURN_IF_ERROR(SpillGroups(*groups, *spilled_groups));
@@ -100,7 +113,75 @@ class AggregateOperator : public Operator {
     std::vector<AggregateState> states;  // By group, then by aggregate.
     MemoryCharge key_charge;
     MemoryCharge state_charge;
+    size_t checked_group_count = 0;  // At the last comparison with GetCacheSizeLimit().
+    bool has_batches = false;
   };
+
+  // What the operator keeps between the batches of a scan.
+  struct BatchState : OperatorState {
+    BatchState(const AggregateOperator* owner, expression::CacheBudget* budget) : cache(budget) {
+      for (const auto& part : owner->key_layout_.parts()) key_slots.push_back(part.slot);
+    }
+
+    plan::Slots key_slots;
+    std::vector<const ScalarVector*> keys;
+    std::vector<const ScalarVector*> arguments;
+    expression::TupleCache cache;  // Of the indexes of groups.
+    ScalarVector results;
+  };
+
+  // `*has_batches` is false if the groups have been replaced since the previous batch. Returns null
+  // if a key does not fit a vector.
+  BatchState* ReadKeys(ScanBatch& batch, bool* has_batches) const {
+    auto& state = batch.GetState<BatchState>(this, this, batch.cache_budget());
+    if (!std::exchange(*has_batches, true)) state.cache.Clear();
+    return batch.GetColumns(state.key_slots, &state.keys) ? &state : nullptr;
+  }
+
+  // Takes all rows of `batch` or none.
+  Status AddBatch(ScanBatch& batch, Groups& groups) const {
+    BatchState* const state = ReadKeys(batch, &groups.has_batches);
+    if (state == nullptr) return OkStatus();
+    state->arguments.clear();
+    for (const plan::AggregateOutput& aggregate : node_.aggregates) {
+      state->arguments.push_back(aggregate.function->ComputeArgumentVector(batch));
+      if (state->arguments.back() == nullptr) return OkStatus();
+    }
+    TL_RETURN_IF_ERROR(FindGroups(batch, *state, groups));
+    const size_t width = node_.aggregates.size();
+    std::array<AggregateState*, kMaxVectorSize> buffer;
+    const std::span states = std::span(buffer).first(batch.row_count());
+    for (size_t i = 0; i < states.size(); ++i)
+      states[i] = &groups.states[state->results.scalars[i] * width];
+    for (size_t i = 0; i < width; ++i) {
+      TL_ASSIGN_OR_RETURN(const size_t growth,
+                          node_.aggregates[i].function->AddVector(
+                              *state->arguments[i], groups.rows.frame().evaluation(), states));
+      if (growth != 0) TL_RETURN_IF_ERROR(groups.state_charge.Add(growth));
+      for (AggregateState*& next_state : states) ++next_state;
+    }
+    batch.RemoveAllRows();
+    return OkStatus();
+  }
+
+  // Sets `state.results` to the index of each row's group.
+  Status FindGroups(ScanBatch& batch, BatchState& state, Groups& groups) const {
+    if (state.keys.empty() && groups.rows.size() > 0) return OkStatus();
+    const std::span<Value> slots = groups.rows.frame().slots();
+    Status status;
+    state.cache.MapTuples(state.keys, batch.row_count(), state.results, [&](size_t index) {
+      for (size_t i = 0; i < state.keys.size(); ++i)
+        state.keys[i]->DecodeValue(index, &slots[state.key_slots[i]]);
+      const size_t group = state.keys.empty() ? 0 : groups.keys.FindOrInsert(slots);
+      state.results.scalars[index] = static_cast<int64_t>(group);
+      if (group == groups.rows.size()) {
+        status = batch.LoadSlots(group_slots_, index) ? AddGroup(groups)
+                                                      : MakeMalformedError("stored row");
+      }
+      return status.ok();
+    });
+    return status;
+  }
 
   bool IsPartial() const { return node_.phase != Phase::kComplete && node_.phase != Phase::kFinal; }
 
@@ -116,11 +197,14 @@ class AggregateOperator : public Operator {
   }
 
   // Partial groups are passed on when they take much memory, so that they need no more.
-  bool ShouldFlush(const Groups& groups) const {
+  bool ShouldFlush(Groups& groups) const {
     const size_t size = groups.GetMemorySize();
+    const bool is_check_due =
+        groups.rows.size() >= groups.checked_group_count + kGroupsPerMemoryCheck;
+    if (is_check_due) groups.checked_group_count = groups.rows.size();
     return !combines_rows_ || groups.rows.frame().memory()->ShouldSpill(size) ||
            groups.state_charge.size() > groups.rows.size() * kMaxPartialStateSize ||
-           (groups.rows.size() % kGroupsPerMemoryCheck == 0 && size > GetCacheSizeLimit());
+           (is_check_due && size > GetCacheSizeLimit());
   }
 
   // Empties `groups` if they are too large. It keeps the current row in the slots, as the input
@@ -178,7 +262,7 @@ class AggregateOperator : public Operator {
     KeyIndex keys(key_layout_);
     MemoryCharge charge(frame.memory());
     std::unique_ptr<SpilledDistinctRows> spilled_rows;
-    TL_RETURN_IF_ERROR(input_->Run(frame, [&]() -> Status {
+    const auto add_row = [&]() -> Status {
       if (spilled_rows != nullptr) [[unlikely]] {
         return keys.Find(frame.slots()) == KeyIndex::kNotFound ? spilled_rows->AddRow()
                                                                : OkStatus();
@@ -198,6 +282,18 @@ class AggregateOperator : public Operator {
       TL_RETURN_IF_ERROR(GrowAhead(keys, frame));
       TL_RETURN_IF_ERROR(charge.Resize(keys.GetHeapSize()));
       return consume();
+    };
+    bool has_batches = false;
+    TL_RETURN_IF_ERROR(input_->RunBatches(frame, add_row, [&](ScanBatch* batch) {
+      if (BatchState* const state = ReadKeys(*batch, &has_batches)) {
+        ScalarVector may_be_new;
+        state->cache.MapTuples(state->keys, batch->row_count(), state->results, [&](size_t index) {
+          may_be_new.scalars[index] = 1;
+          return true;
+        });
+        batch->FilterRows(may_be_new);
+      }
+      return OkStatus();
     }));
     return spilled_rows == nullptr ? OkStatus() : spilled_rows->EmitRows(consume);
   }

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "execution/batch/cached_join.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/batched_call.h"
 #include "execution/operators/join_row.h"
@@ -14,7 +15,10 @@ namespace {
 class NestedLoopJoinOperator : public Operator {
  public:
   NestedLoopJoinOperator(const plan::Join& node, OperatorBuilder& builder)
-      : left_(builder.Build(node.left)), right_(builder.BuildRepeated(node.right)), node_(node) {}
+      : left_(builder.Build(node.left)),
+        right_(builder.BuildRepeated(node.right)),
+        node_(node),
+        cached_join_(node, builder) {}
 
   Status Run(Frame& frame, RowConsumer consume) const override {
     TL_RETURN_IF_ERROR(CheckStackSpace());
@@ -22,10 +26,20 @@ class NestedLoopJoinOperator : public Operator {
     return left_->Run(frame, [&] { return JoinRow(node_, frame, run_right, consume); });
   }
 
+  Status RunBatches(Frame& frame, RowConsumer consume, BatchConsumer consume_batch) const override {
+    TL_RETURN_IF_ERROR(CheckStackSpace());
+    const auto run_right = [&](RowConsumer visit) { return right_->Run(frame, visit); };
+    const auto join_row = [&](RowConsumer visit) {
+      return JoinRow(node_, frame, run_right, visit);
+    };
+    return cached_join_.RunBatches(frame, *left_, join_row, consume, consume_batch);
+  }
+
  private:
   OperatorPointer left_;
   OperatorPointer right_;
   plan::Join node_;
+  CachedJoin cached_join_;
 };
 
 // Looks up each distinct value of the right side's inputs once, as long as the results fit in

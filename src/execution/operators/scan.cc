@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "execution/batch/scan_batch.h"
 #include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/alternative_indexes.h"
@@ -44,7 +45,9 @@ class ScanOperator : public Operator {
       : node_(node),
         codec_(*node.table, node.table->indexes[node.index]),
         primary_codec_(*node.table, node.table->GetPrimaryIndex()),
-        filter_(node.filter, builder) {
+        filter_(node.filter, builder),
+        conjuncts_(expression::SplitConjunction(node.filter)),
+        batch_state_index_(builder.AllocateState()) {
     const bool is_covering = std::ranges::all_of(
         node.columns, [&](const plan::ColumnSlot& column) { return codec_.Covers(column.column); });
     skips_locked_rows_ = node.lock && node.lock->wait == plan::RowLock::Wait::kSkipLocked;
@@ -72,11 +75,11 @@ class ScanOperator : public Operator {
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
-    Reader reader(*this, frame, consume);
-    if (node_.previous_key || node_.last_key) TL_RETURN_IF_ERROR(reader.EvaluateBounds());
-    // An alternative would need the patch of its own index.
-    if (alternatives_ && frame.index_patches().empty()) return ReadWithAlternatives(reader, frame);
-    return VisitIntervals(frame, reader);
+    return ReadRows(frame, consume, /*consume_batch=*/nullptr);
+  }
+
+  Status RunBatches(Frame& frame, RowConsumer consume, BatchConsumer consume_batch) const override {
+    return ReadRows(frame, consume, &consume_batch);
   }
 
  private:
@@ -115,12 +118,14 @@ class ScanOperator : public Operator {
   // The state of one start of the scan.
   class Reader {
    public:
-    Reader(const ScanOperator& scan, Frame& frame, RowConsumer consume)
+    Reader(const ScanOperator& scan, Frame& frame, RowConsumer consume,
+           const BatchConsumer* consume_batch)
         : scan_(scan),
           node_(scan.node_),
           frame_(frame),
           partition_(*frame.partition()),
           consume_(consume),
+          consume_batch_(consume_batch),
           charge_(frame.memory()) {
       for (const IndexPatch& patch : frame.index_patches()) {
         if (patch.key_prefix == scan.codec_.key_prefix()) patch_ = &patch;
@@ -242,7 +247,7 @@ class ScanOperator : public Operator {
     }
 
     Status VisitEntries(std::span<const Cursor::Entry> entries) {
-      if (!node_.lock && !node_.key_slot && !scan_.fetches_rows_) return EmitBatch(entries);
+      if (!node_.lock && !node_.key_slot && !scan_.fetches_rows_) return EmitEntries(entries);
       for (const Cursor::Entry& entry : entries)
         TL_RETURN_IF_ERROR(VisitEntry(entry.key, entry.value));
       return OkStatus();
@@ -349,10 +354,50 @@ class ScanOperator : public Operator {
       return OkStatus();
     }
 
-    // The inner loop of long scans: VisitEntry() without locks and lookups.
-    Status EmitBatch(std::span<const Cursor::Entry> batch) {
+    // VisitEntry() without locks and lookups.
+    Status EmitEntries(std::span<const Cursor::Entry> entries) {
+      const BatchThresholds& thresholds = GetBatchThresholds();
+      if (frame_.row_count() < thresholds.min_scanned_row_count ||
+          entries.size() < thresholds.min_entry_count ||
+          (consume_batch_ == nullptr && node_.filter == nullptr)) {
+        return EmitRows(entries);
+      }
+      std::unique_ptr<OperatorState>& state = frame_.GetState(scan_.batch_state_index_);
+      if (state == nullptr)
+        state = std::make_unique<ScanBatch>(frame_, scan_.codec_.MakeDecoder(node_.columns));
+      while (!entries.empty()) {
+        const auto part = entries.first(std::min(entries.size(), kMaxVectorSize));
+        entries = entries.subspan(part.size());
+        TL_RETURN_IF_ERROR(EmitBatch(part, static_cast<ScanBatch&>(*state)));
+      }
+      return OkStatus();
+    }
+
+    Status EmitBatch(std::span<const Cursor::Entry> entries, ScanBatch& batch) {
+      if (!batch.SelectEntries(entries)) return EmitRows(entries);
+      const bool is_filtered = batch.ApplyConjuncts(scan_.conjuncts_);
+      rejected_count_ += entries.size() - batch.row_count();
+      if (is_filtered && consume_batch_ != nullptr && batch.row_count() > 0)
+        TL_RETURN_IF_ERROR((*consume_batch_)(&batch));
+      TL_RETURN_IF_ERROR(batch.ChargeMemory());
+      const plan::Expression no_filter;
+      const plan::Expression& filter = is_filtered ? no_filter : scan_.filter_.Get(frame_);
+      // The entries after the row at which the consumer stops do not count as read.
+      size_t read_count = 0;
+      for (const size_t index : batch.selection()) {
+        frame_.CountReadRows(index - std::exchange(read_count, index + 1));
+        const std::string_view value = entries[index].value;
+        if (is_filtered) TL_RETURN_IF_ERROR(scan_.filter_decoder_.Decode(value, frame_.slots()));
+        TL_ASSIGN_OR_RETURN(const bool is_selected, DecodeAndFilter(value, filter));
+        if (is_selected) TL_RETURN_IF_ERROR(consume_());
+      }
+      frame_.CountReadRows(entries.size() - read_count);
+      return OkStatus();
+    }
+
+    Status EmitRows(std::span<const Cursor::Entry> entries) {
       const plan::Expression& filter = scan_.filter_.Get(frame_);
-      for (const Cursor::Entry& entry : batch) {
+      for (const Cursor::Entry& entry : entries) {
         TL_ASSIGN_OR_RETURN(const bool is_selected, DecodeAndFilter(entry.value, filter));
         if (is_selected) TL_RETURN_IF_ERROR(consume_());
       }
@@ -437,6 +482,7 @@ class ScanOperator : public Operator {
     access::PartitionAccess& partition_;
     const IndexPatch* patch_ = nullptr;
     RowConsumer consume_;
+    const BatchConsumer* consume_batch_;  // May be null.
     std::string value_;
     std::string row_key_;
     std::string next_key_;  // No entry is between the start of the last FindNextKey() and this key.
@@ -450,6 +496,14 @@ class ScanOperator : public Operator {
     absl::flat_hash_set<std::string> emitted_keys_;
     MemoryCharge charge_;
   };
+
+  Status ReadRows(Frame& frame, RowConsumer consume, const BatchConsumer* consume_batch) const {
+    Reader reader(*this, frame, consume, consume_batch);
+    if (node_.previous_key || node_.last_key) TL_RETURN_IF_ERROR(reader.EvaluateBounds());
+    // An alternative would need the patch of its own index.
+    if (alternatives_ && frame.index_patches().empty()) return ReadWithAlternatives(reader, frame);
+    return VisitIntervals(frame, reader);
+  }
 
   // Passes each interval to `reader`, in scan order.
   template <typename IntervalReader>
@@ -537,6 +591,8 @@ class ScanOperator : public Operator {
   IndexCodec codec_;
   IndexCodec primary_codec_;
   FoldableExpression filter_;
+  expression::ExpressionList conjuncts_;
+  uint32_t batch_state_index_;
   // Whether each entry only locates a row of the primary index.
   bool fetches_rows_ = false;
   bool locks_ranges_ = false;

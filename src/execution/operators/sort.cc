@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "execution/batch/scan_batch.h"
 #include "execution/operator_builder.h"
 #include "execution/row_sorter.h"
 #include "types/comparison.h"
@@ -32,6 +33,29 @@ class SortBuffer {
     const std::string_view entry = entry_;
     TL_RETURN_IF_ERROR(sorter_.AddEntry(entry.substr(0, key_size), entry.substr(key_size)));
     return sorter_.buffered_entry_count() / 2 >= limit_ ? Truncate() : OkStatus();
+  }
+
+  // IsFirstKeyBeyondLimit() for a batch.
+  void RemoveRowsBeyondLimit(ScanBatch& batch) const {
+    if (!is_truncated_) return;
+    const plan::SortKey& key = node_.keys.front();
+    const ScalarVector* const values = batch.GetColumn(key.slot);
+    if (values == nullptr) return;
+    const ScalarFormat format = values->format;
+    const bool are_scalars_ordered = (format.IsExactNumber() || format.IsTemporal()) &&
+                                     last_first_key_.IsScalar(format.kind, format.scale);
+    const int64_t last = last_first_key_.GetInt();
+    ScalarVector is_needed;
+    for (size_t i = 0, count = batch.row_count(); i < count; ++i) {
+      if (are_scalars_ordered && values->is_null[i] == 0) {
+        is_needed.scalars[i] =
+            key.is_descending ? values->scalars[i] >= last : values->scalars[i] <= last;
+      } else {
+        values->DecodeValue(i, &frame_[key.slot]);
+        is_needed.scalars[i] = !IsFirstKeyBeyondLimit();
+      }
+    }
+    batch.FilterRows(is_needed);
   }
 
   Status EmitRows(RowConsumer consume) {
@@ -92,7 +116,14 @@ class SortOperator : public Operator {
       return input_->Run(frame, consume);
     }
     SortBuffer buffer(node_, frame, limit);
-    TL_RETURN_IF_ERROR(input_->Run(frame, [&] { return buffer.AddRow(); }));
+    const auto add_row = [&] { return buffer.AddRow(); };
+    const auto filter_batch = [&](ScanBatch* batch) {
+      buffer.RemoveRowsBeyondLimit(*batch);
+      return OkStatus();
+    };
+    TL_RETURN_IF_ERROR(node_.top && !node_.has_sorted_partitions
+                           ? input_->RunBatches(frame, add_row, filter_batch)
+                           : input_->Run(frame, add_row));
     return buffer.EmitRows(consume);
   }
 

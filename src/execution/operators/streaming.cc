@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "execution/batch/scan_batch.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/foldable_expression.h"
 
@@ -49,20 +50,34 @@ class ValuesOperator : public Operator {
 class FilterOperator : public Operator {
  public:
   FilterOperator(const plan::Filter& node, OperatorBuilder& builder)
-      : input_(builder.Build(node.input)), condition_(node.condition, builder) {
+      : input_(builder.Build(node.input)),
+        condition_(node.condition, builder),
+        conjuncts_(expression::SplitConjunction(node.condition)) {
     builder.NoteSideEffects(node.condition);
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
-    return input_->Run(frame, [&]() -> Status {
-      TL_ASSIGN_OR_RETURN(const bool is_selected, frame.TestCondition(condition_.Get(frame)));
-      return is_selected ? consume() : OkStatus();
-    });
+    return input_->Run(frame, [&] { return FilterRow(frame, consume); });
+  }
+
+  Status RunBatches(Frame& frame, RowConsumer consume, BatchConsumer consume_batch) const override {
+    return input_->RunBatches(
+        frame, [&] { return FilterRow(frame, consume); },
+        [&](ScanBatch* batch) {
+          return batch->ApplyConjuncts(conjuncts_) && batch->row_count() > 0 ? consume_batch(batch)
+                                                                             : OkStatus();
+        });
   }
 
  private:
+  Status FilterRow(Frame& frame, RowConsumer consume) const {
+    TL_ASSIGN_OR_RETURN(const bool is_selected, frame.TestCondition(condition_.Get(frame)));
+    return is_selected ? consume() : OkStatus();
+  }
+
   OperatorPointer input_;
   FoldableExpression condition_;
+  expression::ExpressionList conjuncts_;
 };
 
 class ProjectOperator : public Operator {
@@ -71,19 +86,37 @@ class ProjectOperator : public Operator {
       : input_(builder.Build(node.input)), computations_(node.computations) {
     for (const plan::Computation& computation : computations_) {
       builder.NoteSideEffects(computation.value);
+      is_batchable_ &= expression::IsBatchable(*computation.value);
     }
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
-    return input_->Run(frame, [&]() -> Status {
-      TL_RETURN_IF_ERROR(frame.Compute(computations_));
-      return consume();
-    });
+    return input_->Run(frame, [&] { return ProjectRow(frame, consume); });
+  }
+
+  Status RunBatches(Frame& frame, RowConsumer consume, BatchConsumer consume_batch) const override {
+    if (!is_batchable_) return Run(frame, consume);
+    return input_->RunBatches(
+        frame, [&] { return ProjectRow(frame, consume); },
+        [&](ScanBatch* batch) {
+          for (const plan::Computation& computation : computations_) {
+            const ScalarVector* const values = batch->EvaluateVector(*computation.value);
+            if (values == nullptr) return OkStatus();
+            batch->AddComputedColumn(computation.slot, *values);
+          }
+          return consume_batch(batch);
+        });
   }
 
  private:
+  Status ProjectRow(Frame& frame, RowConsumer consume) const {
+    TL_RETURN_IF_ERROR(frame.Compute(computations_));
+    return consume();
+  }
+
   OperatorPointer input_;
   std::vector<plan::Computation> computations_;
+  bool is_batchable_ = true;
 };
 
 class GroupingSetsOperator : public Operator {
@@ -200,16 +233,26 @@ class EachPartitionOperator : public Operator {
       : input_(builder.BuildRepeated(node.input)) {}
 
   Status Run(Frame& frame, RowConsumer consume) const override {
+    return VisitPartitions(frame, [&] { return input_->Run(frame, consume); });
+  }
+
+  Status RunBatches(Frame& frame, RowConsumer consume, BatchConsumer consume_batch) const override {
+    return VisitPartitions(frame,
+                           [&] { return input_->RunBatches(frame, consume, consume_batch); });
+  }
+
+ private:
+  template <typename RunInput>
+  static Status VisitPartitions(Frame& frame, RunInput run_input) {
     const auto [begin, end] = frame.partition_range();
     for (size_t index = begin; index < end; ++index) {
       frame.SelectPartition(index);
-      Status status = input_->Run(frame, consume);
+      Status status = run_input();
       if (!status.ok() && status != SkipPartition()) return status;
     }
     return OkStatus();
   }
 
- private:
   OperatorPointer input_;
 };
 

@@ -8,6 +8,7 @@
 #include "expression/aggregates/exact_double.h"
 #include "expression/function.h"
 #include "types/comparison.h"
+#include "types/scalar_vector.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -19,6 +20,18 @@ DataType MakeDoubleType(const DataType& argument, int added_digits) {
   return type;
 }
 
+// Returns the change of the heap size of `state`.
+[[gnu::noinline]] size_t AccumulateElement(const Accumulator& accumulator,
+                                           const ScalarVector& values, size_t index,
+                                           AggregateState& state) {
+  if (values.is_null[index] != 0 && !accumulator.accepts_null) return 0;
+  const size_t old_size = state.GetHeapSize();
+  Value value;
+  values.DecodeValue(index, &value);
+  accumulator.Accumulate(value, state);
+  return state.GetHeapSize() - old_size;
+}
+
 class Count final : public Accumulator {
  public:
   Count() {
@@ -27,6 +40,11 @@ class Count final : public Accumulator {
   }
 
   void Accumulate(const Value& /*value*/, AggregateState& state) const override { ++state.count; }
+  size_t AccumulateVector(const ScalarVector& values,
+                          std::span<AggregateState* const> states) const override {
+    for (size_t i = 0; i < states.size(); ++i) states[i]->count += 1 - values.is_null[i];
+    return 0;
+  }
   StatusOr<Value> Finish(const AggregateState& state) const override {
     return Value::Int(static_cast<int64_t>(state.count));
   }
@@ -55,6 +73,21 @@ class ExactSum final : public Accumulator {
     } else if (!state.value.TryAddToDecimal(value)) {
       state.value.SetDecimal(ConvertToDecimal(state.value) + ConvertToDecimal(value));
     }
+  }
+
+  size_t AccumulateVector(const ScalarVector& values,
+                          std::span<AggregateState* const> states) const override {
+    size_t growth = 0;
+    const int scale = values.format.scale;
+    for (size_t i = 0; i < states.size(); ++i) {
+      // The scalar of NULL is zero.
+      if (states[i]->value.TryAddToDecimal(values.scalars[i], scale)) [[likely]] {
+        states[i]->count += 1 - values.is_null[i];
+      } else {
+        growth += AccumulateElement(*this, values, i, *states[i]);
+      }
+    }
+    return growth;
   }
 
   StatusOr<Value> Finish(const AggregateState& state) const override {
@@ -99,12 +132,35 @@ class Extreme final : public Accumulator {
   Extreme(const DataType& argument, int sign) : sign_(sign) {
     // MIN and MAX compare ENUM and SET as text.
     result_type = sign == 0 ? argument.WithNullable(true) : MergeTypes(argument, DataType::Null());
+    accepts_null = sign == 0;
   }
 
   void Accumulate(const Value& value, AggregateState& state) const override {
     if (state.count++ == 0 ||
         (sign_ != 0 && sign_ * CompareValues(value, state.value, result_type) > 0))
       state.value = value;
+  }
+
+  size_t AccumulateVector(const ScalarVector& values,
+                          std::span<AggregateState* const> states) const override {
+    const ScalarFormat format = values.format;
+    const int sign = sign_;
+    const bool are_scalars_ordered = format.IsExactNumber() || format.IsTemporal();
+    size_t growth = 0;
+    for (size_t i = 0; i < states.size(); ++i) {
+      AggregateState& state = *states[i];
+      bool keeps_value = sign == 0 && state.count > 0;
+      if (are_scalars_ordered && state.value.IsScalar(format.kind, format.scale)) {
+        keeps_value |= sign > 0 ? values.scalars[i] <= state.value.GetInt()
+                                : values.scalars[i] >= state.value.GetInt();
+      }
+      if (keeps_value && values.is_null[i] == 0) [[likely]] {
+        ++state.count;
+      } else {
+        growth += AccumulateElement(*this, values, i, state);
+      }
+    }
+    return growth;
   }
 
   StatusOr<Value> Finish(const AggregateState& state) const override {
@@ -261,6 +317,14 @@ class Reproducible final : public Accumulator {
 };
 
 }  // namespace
+
+size_t Accumulator::AccumulateVector(const ScalarVector& values,
+                                     std::span<AggregateState* const> states) const {
+  size_t growth = 0;
+  for (size_t i = 0; i < states.size(); ++i)
+    growth += AccumulateElement(*this, values, i, *states[i]);
+  return growth;
+}
 
 std::unique_ptr<Accumulator> MakeReproducibleAccumulator(FunctionId function,
                                                          const DataType& argument_type) {

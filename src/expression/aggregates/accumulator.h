@@ -2,6 +2,7 @@
 #define TWINLEAF_EXPRESSION_AGGREGATES_ACCUMULATOR_H_
 
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "expression/aggregates/aggregate.h"
@@ -15,8 +16,11 @@ class Accumulator {
  public:
   virtual ~Accumulator() = default;
 
-  // `value` is NULL only for any_value.
+  // `value` is NULL only with `accepts_null`.
   virtual void Accumulate(const Value& value, AggregateState& state) const = 0;
+  // See Aggregate::AddVector().
+  virtual size_t AccumulateVector(const ScalarVector& values,
+                                  std::span<AggregateState* const> states) const;
   // Returns the `value` of the state that Merge() gets on another node.
   virtual Value Export(const AggregateState& state) const { return state.value; }
   // `other` has at least one row.
@@ -28,6 +32,7 @@ class Accumulator {
   virtual StatusOr<Value> Finish(const AggregateState& state) const { return state.value; }
 
   DataType result_type;
+  bool accepts_null = false;
   Conversion conversion = Conversion::kNone;   // Of the argument.
   InlineStep column_step = InlineStep::kNone;  // If the argument is a column.
 };

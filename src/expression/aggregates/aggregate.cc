@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "expression/aggregates/accumulator.h"
+#include "expression/batch/batch_evaluator.h"
 #include "expression/function.h"
 #include "expression/functions/json_builder.h"
 #include "expression/key_index.h"
@@ -26,8 +27,7 @@ class StreamingAggregate final : public Aggregate {
  public:
   StreamingAggregate(AggregateCall aggregate_call, std::unique_ptr<Accumulator> accumulator)
       : Aggregate(std::move(aggregate_call), accumulator->result_type),
-        accumulator_(std::move(accumulator)),
-        accepts_null_(call().function == FunctionId::kAnyValue) {
+        accumulator_(std::move(accumulator)) {
     if (call().arguments.empty()) {
       inline_step_ = InlineStep::kCountRow;
       return;
@@ -46,8 +46,19 @@ class StreamingAggregate final : public Aggregate {
     if (!context.error.ok()) [[unlikely]] {
       return context.TakeError();
     }
-    if (!value.is_null() || accepts_null_) accumulator_->Accumulate(value, state);
+    if (!value.is_null() || accumulator_->accepts_null) accumulator_->Accumulate(value, state);
     return OkStatus();
+  }
+
+  const ScalarVector* ComputeArgumentVector(BatchEvaluator& batch) const override {
+    static constexpr ScalarVector kZeros{.format = {ValueKind::kInt}};
+    if (operand_ == nullptr) return &kZeros;
+    return IsBatchable(*call().arguments[0]) ? batch.ComputeVector(*operand_) : nullptr;
+  }
+
+  StatusOr<size_t> AddVector(const ScalarVector& argument, EvaluationContext& /*context*/,
+                             std::span<AggregateState* const> states) const override {
+    return accumulator_->AccumulateVector(argument, states);
   }
 
   Value ExportPartial(const AggregateState& state) const override {
@@ -77,7 +88,6 @@ class StreamingAggregate final : public Aggregate {
 
  private:
   std::unique_ptr<Accumulator> accumulator_;
-  bool accepts_null_;
   ExpressionPtr operand_;  // Null for COUNT(*).
 };
 
@@ -144,6 +154,25 @@ class CollectingAggregate : public Aggregate {
         return OkStatus();
     }
     return AddCandidate(rows, context);
+  }
+
+  const ScalarVector* ComputeArgumentVector(BatchEvaluator& batch) const final {
+    return columns_.size() == 1 && IsBatchable(*columns_[0]) ? batch.EvaluateVector(*columns_[0])
+                                                             : nullptr;
+  }
+
+  StatusOr<size_t> AddVector(const ScalarVector& argument, EvaluationContext& context,
+                             std::span<AggregateState* const> states) const final {
+    size_t growth = 0;
+    for (size_t i = 0; i < states.size(); ++i) {
+      const size_t old_size = states[i]->GetHeapSize();
+      Rows& rows = GetRows(*states[i]);
+      argument.DecodeValue(i, rows.candidate.data());
+      if (!skips_nulls_ || !rows.candidate[0].is_null())
+        TL_RETURN_IF_ERROR(AddCandidate(rows, context));
+      growth += states[i]->GetHeapSize() - old_size;
+    }
+    return growth;
   }
 
   Value ExportPartial(const AggregateState& state) const final {

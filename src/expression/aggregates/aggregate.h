@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -94,6 +95,17 @@ class Aggregate {
     }
     ++state.count;
     return true;
+  }
+  // The two steps of Add() for the rows of a batch. The first has no effect, and returns null if
+  // the rows must be added one at a time. The second adds row `i` of its result to `*states[i]`,
+  // and returns the change of the states' heap size, modulo 2^64.
+  virtual const ScalarVector* ComputeArgumentVector(BatchEvaluator& /*batch*/) const {
+    return nullptr;
+  }
+  virtual StatusOr<size_t> AddVector(const ScalarVector& /*argument*/,
+                                     EvaluationContext& /*context*/,
+                                     std::span<AggregateState* const> /*states*/) const {
+    return 0;
   }
   virtual Value ExportPartial(const AggregateState& state) const = 0;
   // Does not evaluate the arguments.

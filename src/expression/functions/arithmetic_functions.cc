@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/errors.h"
+#include "expression/batch/kernels.h"
 #include "expression/function.h"
 
 namespace twinleaf::expression {
@@ -59,6 +60,10 @@ class ArithmeticNode final : public Expression {
       }
     }
     return Store(result, context, scratch);
+  }
+
+  bool ComputeBatch(BatchEvaluator& batch, ScalarVector& result) const override {
+    return CalculateVector(*this, *left_, *right_, batch, result);
   }
 
  private:

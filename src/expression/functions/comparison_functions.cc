@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/errors.h"
+#include "expression/batch/kernels.h"
 #include "expression/branch_search.h"
 #include "expression/function.h"
 #include "expression/operands/comparand.h"
@@ -47,6 +48,11 @@ class RelationNode final : public ComparingNode {
     const int order = comparands()[0].Compare(value, row, context);
     return SetResult(order != Comparand::kUnknown, Relation()(order, 0), scratch);
   }
+
+  bool ComputeBatch(BatchEvaluator& batch, ScalarVector& result) const override {
+    constexpr AcceptedOrders kOrders[] = {{Relation()(-1, 0), Relation()(0, 0), Relation()(1, 0)}};
+    return CompareVectors(left(), comparands(), kOrders, /*is_disjunction=*/false, batch, result);
+  }
 };
 
 class NullSafeEqualNode final : public ComparingNode {
@@ -75,6 +81,12 @@ class BetweenNode final : public ComparingNode {
     const int upper = comparands()[1].Compare(value, row, context);
     if (upper == 1) return SetResult(true, false, scratch);
     return SetResult(lower != Comparand::kUnknown && upper != Comparand::kUnknown, true, scratch);
+  }
+
+  bool ComputeBatch(BatchEvaluator& batch, ScalarVector& result) const override {
+    constexpr AcceptedOrders kOrders[] = {{.equal = true, .greater = true},
+                                          {.less = true, .equal = true}};
+    return CompareVectors(left(), comparands(), kOrders, /*is_disjunction=*/false, batch, result);
   }
 };
 
@@ -112,6 +124,11 @@ class InNode final : public ComparingNode {
       has_null |= order == Comparand::kUnknown;
     }
     return SetResult(!has_null, false, scratch);
+  }
+
+  bool ComputeBatch(BatchEvaluator& batch, ScalarVector& result) const override {
+    constexpr AcceptedOrders kOrders[] = {{.equal = true}};
+    return CompareVectors(left(), comparands(), kOrders, /*is_disjunction=*/true, batch, result);
   }
 
  private:

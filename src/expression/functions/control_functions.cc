@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "expression/batch/kernels.h"
 #include "expression/branch_search.h"
 #include "expression/function.h"
 #include "expression/operands/comparand.h"
@@ -23,6 +24,10 @@ class JunctionNode final : public Expression {
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     return Combine</*IsCondition=*/false>(row, context, scratch);
+  }
+
+  bool ComputeBatch(BatchEvaluator& batch, ScalarVector& result) const override {
+    return CombineTruthVectors(operands_, /*is_disjunction=*/Decisive, batch, result);
   }
 
   template <bool IsCondition>
@@ -58,9 +63,6 @@ StatusOr<ExpressionPtr> BindJunction(Definition definition) {
   return std::make_shared<JunctionNode<Decisive>>(std::move(definition));
 }
 
-// The result of a truth test for each state of its operand.
-enum class Truth : uint8_t { kFalse, kTrue, kUnknown };
-
 template <Truth IfNull, Truth IfFalse, Truth IfTrue>
 class TruthTestNode final : public Expression {
  public:
@@ -82,6 +84,10 @@ class TruthTestNode final : public Expression {
                                                              : IfFalse;
     truth == Truth::kUnknown ? scratch.SetNull() : scratch.SetInt(static_cast<int>(truth));
     return scratch;
+  }
+
+  bool ComputeBatch(BatchEvaluator& batch, ScalarVector& result) const override {
+    return TestTruthVector(*operand_, {IfNull, IfFalse, IfTrue}, batch, result);
   }
 
  private:
@@ -119,6 +125,10 @@ class CaseNode final : public Expression {
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     return results_[FindBranch(row, context, scratch)]->Compute(row, context, scratch);
+  }
+
+  bool ComputeBatch(BatchEvaluator& batch, ScalarVector& result) const override {
+    return comparands_.empty() && ChooseVectorElements(conditions_, results_, batch, result);
   }
 
   // Returns a node that converts each result by the result's own type.
@@ -202,6 +212,10 @@ class CoalesceNode final : public Expression {
     }
     scratch.SetNull();
     return scratch;
+  }
+
+  bool ComputeBatch(BatchEvaluator& batch, ScalarVector& result) const override {
+    return CoalesceVectors(results_, batch, result);
   }
 
  private:

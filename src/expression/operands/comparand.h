@@ -41,6 +41,11 @@ class Comparand {
   const DataType& type() const { return type_; }
   // If set, the text is converted for each comparison.
   bool compares_time_with_text() const { return time_type_.id == TypeId::kTime; }
+  // Returns whether both operands are numbers, dates or times, and the left one is not converted.
+  bool ComparesScalars() const {
+    return (type_.IsNumeric() || type_.IsTemporal()) && left_conversion_ == Conversion::kNone &&
+           !compares_time_with_text();
+  }
 
  private:
   static bool IsSignedScalar(ValueKind kind) {
