@@ -119,6 +119,17 @@ Status CreateSchema(const Options& options, io::EventLoop* loop, int64_t& loaded
   return categories.Execute(*connection, loaded_row_count);
 }
 
+// The other dashboards read only recent orders, through an index.
+Status CreateViews(const Options& options, io::EventLoop* loop) {
+  const auto connection = CreateConnection(options, loop);
+  TL_RETURN_IF_ERROR(connection->Open(options.hosts.front(), options.database));
+  return connection
+      ->ExecuteText(
+          "CREATE MATERIALIZED VIEW stock_by_category AS SELECT category_id, COUNT(*), MIN(stock), "
+          "AVG(price) FROM inventory GROUP BY category_id")
+      .status();
+}
+
 }  // namespace
 
 Status LoadMarketplace(const Options& options) {
@@ -141,6 +152,11 @@ Status LoadMarketplace(const Options& options) {
       return OkStatus();
     });
   }));
+  if (options.creates_views) {
+    TL_RETURN_IF_ERROR(RunOnFiber([&](const io::Environment& environment) {
+      return CreateViews(options, environment.loop);
+    }));
+  }
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   if (options.prints_json) {
     fmt::print("{{\"row_count\": {}, \"seconds\": {:.3f}}}\n", row_count, elapsed.count());

@@ -97,6 +97,8 @@ int main(int argc, char** argv) {
   CLI::App* run = marketplace->add_subcommand("run", "Run the workload and check its answers");
   CLI::App* verify = marketplace->add_subcommand("verify", "Check the data against the ledger");
   for (CLI::App* command : {load, run, verify}) bench::AddOptions(*command, options);
+  load->add_flag("--materialized-views", options.creates_views,
+                 "Also create a materialized view for the dashboards");
   CLI11_PARSE(app, argc, argv);
   if (run->parsed() && run->count("--connections") == 0) {
     // Enough for an open loop whose statements take 20 ms.

@@ -38,6 +38,8 @@ struct Options {
   uint64_t seed = 1;
   std::string ledger_directory = "twinleaf-bench-ledger";
   bool prints_json = false;
+  // `load` ends by creating the materialized view that the unchanged dashboards use.
+  bool creates_views = false;
 
   Protocol protocol = Protocol::kPrepared;
   Mix mix = Mix::kMarketplace;

@@ -1,4 +1,4 @@
-// The tables that describe nodes, partitions and jobs.
+// The tables that describe nodes, partitions and background work.
 
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
@@ -8,7 +8,9 @@
 
 #include "ddl/jobs/job.h"
 #include "ddl/recovery/data_loss_report.h"
+#include "execution/views/view_merge.h"
 #include "introspection/virtual_table.h"
+#include "planner/views/view_binding.h"
 #include "topology/placement.h"
 
 namespace twinleaf::introspection {
@@ -214,6 +216,32 @@ void GenerateSchemaJobs(MetadataSource& source, RowWriter& writer) {
   }
 }
 
+Status AddMaterializedView(const catalog::View& view, MetadataSource& source, RowWriter& writer) {
+  const catalog::TablePointer table = source.catalog().FindTable(view.materialized_table_id);
+  const auto& views = table->materialized_views;
+  const auto position =
+      std::ranges::find(views, view.name, &catalog::MaterializedView::name) - views.begin();
+  TL_ASSIGN_OR_RETURN(const plan::ViewDefinition definition,
+                      planner::BindMaterializedView(table, position));
+  access::DataClient& client = source.session().GetDataClient();
+  TL_ASSIGN_OR_RETURN(const execution::ViewStatus status,
+                      execution::ReadViewStatus(client, definition));
+  const bool is_ready =
+      views[position].is_readable && status.built_partition_count == client.GetPartitionCount();
+  writer.AddRow({view.database, view.name,
+                 NullUnless(source.session().IsVisible(table->database, table->name), table->name),
+                 is_ready ? "ready" : "building", status.built_partition_count,
+                 status.unmerged_entry_count});
+  return OkStatus();
+}
+
+void GenerateMaterializedViews(MetadataSource& source, RowWriter& writer) {
+  for (const catalog::View* view : source.ListViews()) {
+    if (view->materialized_table_id != 0 && writer.status().ok())
+      writer.Fail(AddMaterializedView(*view, source, writer));
+  }
+}
+
 constexpr VirtualTable kTables[] = {
     {"LEAVES",
      "NAME ADDRESS STATE ASSIGNMENT PARTNER FAILURE_DOMAIN PRIMARY_COUNT:int REPLICA_COUNT:int "
@@ -240,6 +268,10 @@ constexpr VirtualTable kTables[] = {
      "END_TIME:time "
      "ERROR",
      GenerateSchemaJobs},
+    {"MATERIALIZED_VIEWS",
+     "TABLE_SCHEMA:name TABLE_NAME:name SOURCE_TABLE_NAME:name STATE BUILT_PARTITION_COUNT:int "
+     "UNMERGED_ENTRY_COUNT:int",
+     GenerateMaterializedViews},
 };
 
 }  // namespace

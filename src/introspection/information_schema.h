@@ -67,6 +67,7 @@ class SessionSource {
   // Returns a value above those that the AUTO_INCREMENT column of `table` has had. May suspend the
   // fiber.
   virtual StatusOr<uint64_t> ReadAutoIncrementValue(const catalog::Table& table) = 0;
+  virtual access::DataClient& GetDataClient() = 0;
 };
 
 class MetadataSource;

@@ -103,7 +103,7 @@ Token Lexer::ReadToken() {
   const char* start = position_;
   if (position_ != end_) {
     token.kind = ScanToken(&token.has_escapes);
-  } else if (is_in_versioned_comment_) {
+  } else if (is_in_versioned_comment()) {
     token.kind = TokenKind::kInvalid;
   }
   token.text = {start, static_cast<size_t>(position_ - start)};
@@ -125,8 +125,8 @@ bool Lexer::SkipComment() {
     position_ += std::min(rest.find('\n'), rest.size());
     return true;
   }
-  if (is_in_versioned_comment_ && rest.starts_with("*/")) {
-    is_in_versioned_comment_ = false;
+  if (is_in_versioned_comment() && rest.starts_with("*/")) {
+    --versioned_comment_depth_;
     position_ += 2;
     return true;
   }
@@ -138,7 +138,10 @@ bool Lexer::SkipComment() {
     uint32_t version = 0;
     std::from_chars(position_ + 3, position_ + 3 + digit_count, version);
     if (version <= kMysqlVersion || version == kTwinleafCommentVersion) {
-      is_in_versioned_comment_ = true;
+      // mysqldump puts the definition of a view into a comment of its own. MySQL skips an inner
+      // comment of a later version as a whole.
+      versioned_comment_depth_ =
+          is_in_versioned_comment() && version == kTwinleafCommentVersion ? 2 : 1;
       position_ += 3 + digit_count;
       return true;
     }

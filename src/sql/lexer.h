@@ -47,7 +47,7 @@ class Lexer {
   // Skips the semicolons and comments after a statement. Returns the size of the remaining text.
   size_t SkipToNextStatement();
 
-  bool is_in_versioned_comment() const { return is_in_versioned_comment_; }
+  bool is_in_versioned_comment() const { return versioned_comment_depth_ > 0; }
 
  private:
   char PeekAt(ptrdiff_t distance) const {
@@ -66,7 +66,7 @@ class Lexer {
   const char* name_end_ = nullptr;       // The end of the last word or identifier.
   const char* qualifier_end_ = nullptr;  // The end of the last dot that followed one.
   Dialect dialect_;
-  bool is_in_versioned_comment_ = false;
+  int versioned_comment_depth_ = 0;
 };
 
 // Writes the bytes that a string, identifier, hexadecimal or bits token stands for, which are at

@@ -219,6 +219,10 @@ StatusOr<uint64_t> GeneratedTableReader::ReadAutoIncrementValue(const catalog::T
   return value.next;
 }
 
+access::DataClient& GeneratedTableReader::GetDataClient() {
+  return session_->thread().data_client();
+}
+
 bool GeneratedTableReader::IsReadable(std::string_view database, std::string_view table) const {
   return CheckPrivileges(session_->account(), privilege::kSelect, database, table).ok();
 }

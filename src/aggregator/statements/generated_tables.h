@@ -35,6 +35,7 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   TimeZone GetTimeZone() const override { return session_->settings().time_zone; }
   sql::Dialect GetDialect() const override { return session_->settings().dialect; }
   StatusOr<uint64_t> ReadAutoIncrementValue(const catalog::Table& table) override;
+  access::DataClient& GetDataClient() override;
 
   Session* session_;
   std::optional<introspection::InformationSchema> schema_;

@@ -212,7 +212,17 @@ Status PlanChange(const sql::CreateTable& statement, ChangeBuilder& builder) {
 }
 
 Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
-  if (statement.is_materialized) return PlanMaterializedViewDrop(statement, builder);
+  // The output of mysqldump drops each view with DROP VIEW.
+  const auto is_materialized = [&](const sql::TableName& written_name) {
+    const StatusOr<sql::TableName> name = builder.Qualify(written_name);
+    const catalog::View* view =
+        name.ok() ? builder.catalog().FindView(name->database, name->name) : nullptr;
+    return view != nullptr && view->materialized_table_id != 0;
+  };
+  if (statement.is_materialized ||
+      (statement.is_view && std::ranges::all_of(statement.tables, is_materialized))) {
+    return PlanMaterializedViewDrop(statement, builder);
+  }
   Step step;
   catalog::CatalogEditor entries(builder.catalog());
   std::vector<std::string> missing_names;
@@ -225,7 +235,7 @@ Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
       AddDrop(*table, step);
       builder.AddParentVersions(*table, step);
     } else if (statement.is_view && builder.IsNameTaken(name)) {
-      TL_RETURN_IF_ERROR(RefuseMaterializedView(name, "DROP VIEW", builder));
+      TL_RETURN_IF_ERROR(RefuseMaterializedView(name, "this list of views", builder));
       entries.DeleteView(name.database, name.name);
       RaiseViewBarrier(name, builder, step);
     } else {

@@ -96,13 +96,19 @@ StatusOr<ScannedKeys> ScanKeys(access::DataClient& client, const catalog::Table&
 
 StatusOr<std::string> CallPartition(access::DataClient& client, const ProgramPointer& program,
                                     PartitionId partition, std::string_view arguments) {
+  const access::Target target{partition};
+  return CallTargets(client, program, {&target, 1}, arguments);
+}
+
+StatusOr<std::string> CallTargets(access::DataClient& client, const ProgramPointer& program,
+                                  std::span<const access::Target> targets,
+                                  std::string_view arguments) {
   const std::unique_ptr<access::DataSession> session = client.CreateSession();
   CallChannel channel(session.get(), client.GetPartitionCount(), {.needs_outcome = false});
-  const access::Target target{partition};
   std::string output;
   TL_RETURN_IF_ERROR(channel.Finish([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const CallResultPointer result,
-                        channel.Call(program, arguments, {&target, 1}, /*is_last=*/true));
+                        channel.Call(program, arguments, targets, /*is_last=*/true));
     return ReadRecords(*result, [&](ByteReader& reader) {
       output += reader.ReadRaw(reader.remaining().size());
       return OkStatus();

@@ -47,6 +47,11 @@ StatusOr<ScannedKeys> ScanKeys(access::DataClient& client, const catalog::Table&
 StatusOr<std::string> CallPartition(access::DataClient& client,
                                     const std::shared_ptr<const access::Program>& program,
                                     PartitionId partition, std::string_view arguments);
+// The same for several partitions, whose outputs it concatenates.
+StatusOr<std::string> CallTargets(access::DataClient& client,
+                                  const std::shared_ptr<const access::Program>& program,
+                                  std::span<const access::Target> targets,
+                                  std::string_view arguments);
 
 }  // namespace twinleaf::execution
 

@@ -1,5 +1,8 @@
 #include "execution/views/view_log_reader.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 #include "execution/malformed_error.h"
@@ -24,16 +27,22 @@ void SubtractAmount(Int128 amount, Value& counter) {
 
 }  // namespace
 
+std::array<KeyRange, 2> GetLogRanges(const catalog::MaterializedView& view,
+                                     const ViewHeader& header) {
+  const auto make_range = [&](ViewSection section, const std::string& first_key) {
+    KeyRange range = MakePrefixRange(MakeViewPrefix(view, section));
+    range.begin = std::max(range.begin, first_key);
+    return range;
+  };
+  return {make_range(ViewSection::kLoadedRows, header.first_loaded_key),
+          make_range(ViewSection::kChanges, header.first_change_key)};
+}
+
 ViewLogReader::ViewLogReader(const ViewHeader& header, ViewDelta& delta)
     : header_(header), delta_(delta), row_(delta.definition().view().input_column_ids.size()) {}
 
 StatusOr<bool> ViewLogReader::ReadEntries(absl::FunctionRef<bool(std::string_view)> should_read) {
-  // Loaded rows come first, so that no row is removed from a group before it has been added.
-  for (const ViewSection section : {ViewSection::kLoadedRows, ViewSection::kChanges}) {
-    KeyRange range = MakePrefixRange(MakeViewPrefix(delta_.definition().view(), section));
-    range.begin =
-        std::max(range.begin, section == ViewSection::kChanges ? header_.first_change_key
-                                                               : header_.first_loaded_key);
+  for (const KeyRange& range : GetLogRanges(delta_.definition().view(), header_)) {
     cursor_ = delta_.partition().Scan(range, ScanDirection::kForward);
     while (cursor_->Next()) {
       if (!should_read(cursor_->key())) return false;
@@ -47,8 +56,15 @@ StatusOr<bool> ViewLogReader::ReadEntries(absl::FunctionRef<bool(std::string_vie
 
 Status ViewLogReader::ResolveIncrements() {
   if (cursor_ != nullptr) {
+    // Most of a long log is about other rows, and this tells so faster than `increments_` does.
+    absl::flat_hash_set<size_t> key_hashes;
+    const absl::Hash<std::string_view> hash_key;
+    for (const auto& entry : increments_) key_hashes.insert(hash_key(entry.first));
     for (bool has_entry = true; has_entry && !increments_.empty(); has_entry = cursor_->Next()) {
-      TL_RETURN_IF_ERROR(VisitEntry(cursor_->value(), /*is_read=*/false));
+      ByteReader reader(cursor_->value());
+      reader.ReadFixed<uint8_t>();
+      if (key_hashes.contains(hash_key(reader.ReadString())))
+        TL_RETURN_IF_ERROR(VisitEntry(cursor_->value(), /*is_read=*/false));
     }
     TL_RETURN_IF_ERROR(cursor_->status());
   }

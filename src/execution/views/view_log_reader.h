@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -14,6 +15,11 @@
 #include "execution/views/view_delta.h"
 
 namespace twinleaf::execution {
+
+// Returns the keys of the log in the order of its entries. Loaded rows come first, so that no row
+// is removed from a group before it has been added.
+std::array<KeyRange, 2> GetLogRanges(const catalog::MaterializedView& view,
+                                     const ViewHeader& header);
 
 // Adds the log entries of a view to a ViewDelta.
 //
@@ -30,6 +36,8 @@ class ViewLogReader {
   StatusOr<bool> ReadEntries(absl::FunctionRef<bool(std::string_view key)> should_read);
   // Completes the delta of the entries that were read.
   Status ResolveIncrements();
+
+  bool HasUnresolvedIncrements() const { return !increments_.empty(); }
 
   // Includes the delta.
   size_t GetMemorySize() const { return delta_.memory_size() + increment_memory_size_; }

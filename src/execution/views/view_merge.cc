@@ -22,8 +22,12 @@ namespace twinleaf::execution {
 namespace {
 
 constexpr uint64_t kMaxBatchEntryCount = 4096;
+// A batch with increments must also read the rest of the log, so it may be this much larger.
+constexpr uint64_t kIncrementBatchFactor = 8;
 constexpr uint64_t kMaxBatchRowCount = 32 << 10;
 constexpr size_t kMaxBatchMemorySize = size_t{1} << 20;
+
+enum class Role : uint8_t { kRead, kWrite, kStatus };
 
 // The argument is `can_build`.
 class MergeReadProgram final : public access::LoadedProgram {
@@ -43,8 +47,10 @@ class MergeReadProgram final : public access::LoadedProgram {
     std::string loaded_deletions;
     bool waits_for_load = false;
     const auto should_read = [&](std::string_view key) {
-      if (progress.entry_count == kMaxBatchEntryCount ||
-          log.GetMemorySize() > kMaxBatchMemorySize) {
+      const uint64_t factor = log.HasUnresolvedIncrements() ? kIncrementBatchFactor : 1;
+      if (progress.entry_count >= factor * kMaxBatchEntryCount ||
+          log.GetMemorySize() > factor * kMaxBatchMemorySize ||
+          delta.memory_size() > kMaxBatchMemorySize) {
         return false;
       }
       const bool is_change = key.starts_with(change_prefix);
@@ -174,11 +180,39 @@ class MergeWriteProgram final : public access::LoadedProgram {
   const catalog::MaterializedView view_;
 };
 
-ProgramPointer MakeProgram(const plan::ViewDefinition& definition, access::Program::Kind kind) {
+// Outputs the members of ViewStatus for each partition.
+class StatusProgram final : public access::LoadedProgram {
+ public:
+  explicit StatusProgram(catalog::MaterializedView view) : view_(std::move(view)) {}
+
+  Status Run(access::ProgramContext& context) const override {
+    ByteWriter output(&context.GetOutput());
+    for (size_t index = 0; index < context.GetPartitionCount(); ++index) {
+      access::PartitionAccess& partition = context.GetPartition(index);
+      TL_ASSIGN_OR_RETURN(const ViewHeader header, ViewHeader::Read(partition, view_));
+      uint64_t entry_count = 0;
+      for (const KeyRange& range : GetLogRanges(view_, header)) {
+        const std::unique_ptr<Cursor> cursor = partition.Scan(range, ScanDirection::kForward);
+        while (cursor->Next()) ++entry_count;
+        TL_RETURN_IF_ERROR(cursor->status());
+      }
+      output.WriteVarint(header.is_complete ? 1 : 0);
+      output.WriteVarint(entry_count);
+    }
+    return OkStatus();
+  }
+
+ private:
+  const catalog::MaterializedView view_;
+};
+
+ProgramPointer MakeProgram(const plan::ViewDefinition& definition, Role role) {
+  const auto kind =
+      role == Role::kWrite ? access::Program::Kind::kWrite : access::Program::Kind::kScan;
   const catalog::Table& table = *definition.table;
   std::string code = MakeProgramHeader(ProgramKind::kViewMerge);
   ByteWriter writer(&code);
-  writer.WriteBool(kind == access::Program::Kind::kWrite);
+  writer.WriteFixed(role);
   writer.WriteString(catalog::EncodeTable(table));
   writer.WriteRaw(EncodeViewDefinition(definition));
   return std::make_shared<access::Program>(
@@ -188,17 +222,18 @@ ProgramPointer MakeProgram(const plan::ViewDefinition& definition, access::Progr
 }  // namespace
 
 StatusOr<LoadedProgramPointer> LoadViewMergeProgram(ByteReader& reader) {
-  const bool is_write = reader.ReadBool();
+  const auto role = reader.ReadFixed<Role>();
   TL_ASSIGN_OR_RETURN(catalog::TablePointer table, catalog::DecodeTable(reader.ReadString()));
   TL_ASSIGN_OR_RETURN(plan::ViewDefinition definition,
                       DecodeViewDefinition(reader.remaining(), std::move(table)));
-  if (is_write) return std::make_shared<MergeWriteProgram>(definition.view());
+  if (role == Role::kStatus) return std::make_shared<StatusProgram>(definition.view());
+  if (role == Role::kWrite) return std::make_shared<MergeWriteProgram>(definition.view());
   return std::make_shared<MergeReadProgram>(std::move(definition));
 }
 
 ViewMerger::ViewMerger(const plan::ViewDefinition& definition)
-    : read_program_(MakeProgram(definition, access::Program::Kind::kScan)),
-      write_program_(MakeProgram(definition, access::Program::Kind::kWrite)) {}
+    : read_program_(MakeProgram(definition, Role::kRead)),
+      write_program_(MakeProgram(definition, Role::kWrite)) {}
 
 StatusOr<ViewMerger::Progress> ViewMerger::RunBatch(access::DataClient& client,
                                                     PartitionId partition, bool can_build) const {
@@ -213,6 +248,20 @@ StatusOr<ViewMerger::Progress> ViewMerger::RunBatch(access::DataClient& client,
   TL_ASSIGN_OR_RETURN(const std::string output,
                       CallPartition(client, write_program_, partition, reader.remaining()));
   return output.empty() ? Progress{.has_more = true} : progress;
+}
+
+StatusOr<ViewStatus> ReadViewStatus(access::DataClient& client,
+                                    const plan::ViewDefinition& definition) {
+  std::vector<access::Target> targets(client.GetPartitionCount());
+  for (PartitionId id = 0; id < targets.size(); ++id) targets[id].partition = id;
+  TL_ASSIGN_OR_RETURN(const std::string output,
+                      CallTargets(client, MakeProgram(definition, Role::kStatus), targets, ""));
+  ViewStatus status;
+  for (ByteReader reader(output); !reader.empty();) {
+    status.built_partition_count += reader.ReadVarint();
+    status.unmerged_entry_count += reader.ReadVarint();
+  }
+  return status;
 }
 
 }  // namespace twinleaf::execution

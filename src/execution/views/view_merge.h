@@ -32,6 +32,15 @@ class ViewMerger {
   ProgramPointer write_program_;
 };
 
+struct ViewStatus {
+  uint64_t built_partition_count = 0;
+  uint64_t unmerged_entry_count = 0;
+};
+
+// Reads the header and the log of the view in every partition. Must be called on a fiber.
+StatusOr<ViewStatus> ReadViewStatus(access::DataClient& client,
+                                    const plan::ViewDefinition& definition);
+
 }  // namespace twinleaf::execution
 
 #endif  // TWINLEAF_EXECUTION_VIEWS_VIEW_MERGE_H_

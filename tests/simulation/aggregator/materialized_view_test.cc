@@ -38,6 +38,10 @@ class MaterializedViewTest : public ForcedRecoveryTest {
     return count;
   }
 
+  std::string QueryViewStatus() {
+    return Query("SELECT STATE, UNMERGED_ENTRY_COUNT FROM information_schema.MATERIALIZED_VIEWS");
+  }
+
   void ExpectExactAnswer(std::string_view query = kDashboard) {
     const std::string expected =
         Query(absl::StrReplaceAll(std::string(query), {{"FROM items", "FROM items USE INDEX ()"}}));
@@ -135,20 +139,21 @@ TEST_F(MaterializedViewTest, IncrementsAreResolvedAcrossBatches) {
   WaitForMerge();
   // The lock pauses the merges.
   Execute("SET autocommit = 0");
-  Execute("LOCK TABLES items WRITE, numbers a READ, numbers b READ");
+  Execute("LOCK TABLES items WRITE, numbers a READ, numbers b READ, numbers c READ");
   for (int i = 0; i < 14; ++i) {
     Execute("UPDATE items SET stock = stock - 9 WHERE note = 0 AND id = 1");
     Execute("COMMIT");
     if (i != 11) continue;
     Execute(
-        "INSERT INTO items SELECT 2, 0, 0, 0 FROM numbers a, numbers b WHERE b.n <= 42 "
+        "INSERT INTO items SELECT 2, 0, 0, 0 FROM numbers a, numbers b, numbers c WHERE b.n <= 42 "
+        "AND c.n <= 8 "
         "ON DUPLICATE KEY UPDATE stock = items.stock + 1");
     Execute("COMMIT");
   }
   Execute("UNLOCK TABLES");
   Execute("SET autocommit = 1");
   ExpectMaintainedView();
-  EXPECT_EQ(Query("SELECT MIN(stock), MAX(stock) FROM items"), "-125,4202");
+  EXPECT_EQ(Query("SELECT MIN(stock), MAX(stock) FROM items"), "-125,33602");
 }
 
 TEST_F(MaterializedViewTest, SurvivesSchemaChanges) {
@@ -193,6 +198,18 @@ TEST_F(MaterializedViewTest, SurvivesARestore) {
   Execute("USE copy");
   EXPECT_EQ(Query("SELECT lowest FROM totals ORDER BY 1"), "-9;2");
   ExpectMaintainedView();
+}
+
+TEST_F(MaterializedViewTest, StatusShowsTheBuildAndTheBacklog) {
+  EXPECT_EQ(QueryViewStatus(), "ready,0");
+  Execute("LOCK TABLES items WRITE");
+  Execute("UPDATE items SET stock = 0 WHERE id <= 7");
+  EXPECT_EQ(QueryViewStatus(), "ready,7");
+  Execute("UNLOCK TABLES");
+  Execute("ALTER TABLE items MODIFY stock DECIMAL(9, 1) NOT NULL");
+  EXPECT_THAT(QueryViewStatus(), StartsWith("building,"));
+  WaitForMerge();
+  EXPECT_EQ(QueryViewStatus(), "ready,0");
 }
 
 TEST_F(MaterializedViewTest, IsMergedAfterAFailoverAndWithoutAMaster) {
