@@ -17,5 +17,16 @@ the data is large. The goal was under 5 s of lost writes and 30 s until service,
 
 Only the chosen designs were built, so the rejections rest on these arguments and not on measurements.
 
-The price of recovery points is that a source without a master records none, although it still accepts writes. A standby serves
-no reads, because its partitions are consistent only between two rounds.
+The price of recovery points is that a source without a quorum of voters records none, although it still accepts writes. A standby
+serves no reads, because its partitions are consistent only between two rounds.
+
+## What failed
+
+- At first only the master recorded points. With manual elections, the standby would have stopped for as long as the operator waits.
+- A row of 60 MB stopped a standby whose leaves had the source's memory limit. A leaf admits a call with four times its size, and the
+  job thread that sends it is on the same leaf. Large rows now travel in parts.
+- The first test of counters also passed with the logged rows in place of the operands, because one promotion rarely falls between two
+  increments that were logged out of order. It now promotes at every point of a run with uneven latencies. The test of interrupted
+  passes had no increments at all, because an autocommit `UPDATE` is logged as a row.
+
+No test fails without the second look at the catalog in a recovery point: the simulated schema changes never overtake a snapshot.

@@ -182,7 +182,7 @@ SchemaService::SchemaService(Resources resources, bool runs_jobs)
       backup_fibers_(resources_.environment.loop) {
   resources_.storage_fibers = &backup_fibers_;
   if (!runs_jobs) return;
-  recovery_point_recorder_ = std::make_unique<RecoveryPointRecorder>(resources_, *store_);
+  recovery_point_recorder_ = std::make_unique<RecoveryPointRecorder>(resources_);
   standby_controller_ = std::make_unique<StandbyController>(resources_, *store_, attempts_);
 }
 

@@ -11,6 +11,7 @@
 #include "ddl/recovery/data_loss_report.h"
 #include "ddl/standby/standby_state.h"
 #include "execution/maintenance/schema_version_check.h"
+#include "io/await_callback.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -19,10 +20,20 @@ constexpr Duration kPointPeriod = std::chrono::milliseconds(500);
 constexpr Duration kMaxBaseAge = std::chrono::minutes(10);
 constexpr int kMaxAttemptCount = 50;
 
+// Writes continue without a master, so the first other aggregator then records the points.
+bool IsRecordingNode(const topology::ControlClient& control) {
+  const topology::ClusterState& state = control.GetMap()->state();
+  if (control.HasMaster()) return state.master_id() == control.GetNodeId();
+  const auto first = std::ranges::find_if(state.nodes(), [&](const topology::Node& node) {
+    return node.role() == topology::Node::AGGREGATOR && !node.is_down() &&
+           node.id() != state.master_id();
+  });
+  return first != state.nodes().end() && first->id() == control.GetNodeId();
+}
+
 }  // namespace
 
-RecoveryPointRecorder::RecoveryPointRecorder(const Resources& resources, CatalogStore& store)
-    : resources_(resources), store_(store) {
+RecoveryPointRecorder::RecoveryPointRecorder(const Resources& resources) : resources_(resources) {
   timer_.StartPeriodic(kPointPeriod, [this] {
     if (fibers_.size() != 0 || !IsPointNeeded()) return;
     fibers_.Start([this] {
@@ -36,7 +47,8 @@ RecoveryPointRecorder::RecoveryPointRecorder(const Resources& resources, Catalog
 bool RecoveryPointRecorder::IsPointNeeded() const {
   const topology::ClusterState& state = resources_.control_client->GetMap()->state();
   // The tables are inconsistent until the repair after FORCE has ended.
-  return store_.IsMaster() && !archive::ReadSettings(state.catalog()).location().empty() &&
+  return IsRecordingNode(*resources_.control_client) &&
+         !archive::ReadSettings(state.catalog()).location().empty() &&
          !IsStandby(state.catalog()) &&
          !state.catalog().entries().contains(kOpenDataLossReportKey) &&
          std::ranges::all_of(state.partitions(), [](const topology::Partition& partition) {
@@ -45,7 +57,7 @@ bool RecoveryPointRecorder::IsPointNeeded() const {
 }
 
 Status RecoveryPointRecorder::RecordPoint() {
-  const topology::ControlClient& control = *resources_.control_client;
+  topology::ControlClient& control = *resources_.control_client;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (!IsPointNeeded()) return OkStatus();
     const topology::ClusterMapPointer map = control.GetMap();
@@ -55,8 +67,11 @@ Status RecoveryPointRecorder::RecordPoint() {
     TL_ASSIGN_OR_RETURN(const uint64_t timestamp,
                         execution::ReadClusterTimestamp(*resources_.data_client));
     // If the catalog was the same before and after the snapshot, the two belong together.
-    TL_ASSIGN_OR_RETURN(const SnapshotPointer later, store_.Synchronize());
-    if (later->catalog->version() != state.catalog().version() ||
+    TL_RETURN_IF_ERROR(io::AwaitCallback<Status>([&](auto callback) {
+      control.HasMaster() ? control.SynchronizeMap(callback)
+                          : control.SynchronizeMapWithVoters(callback);
+    }));
+    if (control.GetMap()->state().catalog().version() != state.catalog().version() ||
         SumLossEpochs(control.GetMap()->state()) != SumLossEpochs(state)) {
       continue;
     }

@@ -4,24 +4,23 @@
 #include <cstdint>
 
 #include "archive/recovery_point.h"
-#include "ddl/catalog_store.h"
+#include "ddl/context.h"
 #include "io/fiber.h"
 
 namespace twinleaf::ddl {
 
-// While this node is the master of a cluster with a log archive, it adds recovery points to that
-// archive. They are the states that a standby can have. See docs/internals/standby.md.
+// Adds recovery points to the log archive while this node is the master, or stands in for a missing
+// one. They are the states that a standby can have. See docs/internals/standby.md.
 class RecoveryPointRecorder {
  public:
-  // Both arguments must outlive this object.
-  RecoveryPointRecorder(const Resources& resources, CatalogStore& store);
+  // `resources` must outlive this object.
+  explicit RecoveryPointRecorder(const Resources& resources);
 
  private:
   bool IsPointNeeded() const;
   Status RecordPoint();
 
   const Resources& resources_;
-  CatalogStore& store_;
   archive::RecoveryPointWriter writer_;
   uint64_t checked_activation_id_ = 0;
   bool has_failed_ = false;

@@ -110,6 +110,9 @@ Status StandbyController::Promote(const StandbyState& state, const archive::Reco
   change.mutable_catalog()->set_min_version(source.version());
   topology::ChangeLogState log_state = ReadChangeLogState(GetClusterState().catalog());
   log_state.set_min_timestamp(std::max(log_state.min_timestamp(), point.timestamp()));
+  // A binary log that has run so far would create the tables without their rows.
+  log_state.clear_binary_log();
+  log_state.clear_index_storage_ids();
   PutChangeLogState(log_state, *change.mutable_catalog());
   TL_RETURN_IF_ERROR(io::AwaitCallback<Status>(
       [&](auto callback) { resources_.control_client->SubmitChange(change, callback); }));

@@ -307,6 +307,18 @@ TEST_F(PairRestoreTest, LoadInTheLastSecondIsWhole) {
   }
 }
 
+TEST_F(PairRestoreTest, LoadDuringAnOutageOfTheBucketIsReportedAsCut) {
+  StartBank();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  WaitForBaseCopies();
+  bucket_->SetReachable(false);
+  Execute(PrepareLoad("t"));
+  LosePair();
+  bucket_->SetReachable(true);
+  Execute(MakeForceStatement());
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("'shop.t' may keep only a part of the rows"));
+}
+
 TEST_F(PairRestoreTest, MovesAndGeneratedValuesOfTheLastSecondHarmNoEarlierRow) {
   StartBank();
   for (const char* table : {"updated", "replaced"}) {

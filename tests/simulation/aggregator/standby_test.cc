@@ -307,6 +307,35 @@ TEST_F(StandbyTest, FollowsTheRestoreOfALostPair) {
   ExpectConsistentEntries(0);
 }
 
+TEST_F(StandbyTest, FollowsASourceWithoutAMaster) {
+  StartSource();
+  CreateBank();
+  SetElectionManual(true);
+  cluster_->GetMaster().Kill();
+  cluster_->RunFor(2s);
+  Execute("UPDATE accounts SET balance = 5");
+  cluster_->RunFor(3s);
+  SwitchToNewStandby();
+  Execute("SET GLOBAL log_bin = ON");
+  PromoteStandby();
+  EXPECT_EQ(Query("SELECT SUM(balance), @@log_bin FROM accounts"), "20,0");
+}
+
+TEST_F(StandbyTest, PromotedClusterBecomesTheSourceOfTheNextStandby) {
+  StartSource();
+  CreateBank();
+  cluster_->RunFor(2s);
+  SwitchToNewStandby();
+  Execute("SET GLOBAL log_archive = 's3://bucket/next'");
+  PromoteStandby();
+  Execute("UPDATE accounts SET balance = 5 WHERE id < 2");
+  cluster_->RunFor(6s);
+  SwitchToNewCluster();
+  Execute("START STANDBY FROM 's3://bucket/next'");
+  PromoteStandby();
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(balance) FROM accounts"), "4,10");
+}
+
 TEST_F(StandbyTest, PromotionOutlastsItsMaster) {
   StartSource();
   CreateBank();
