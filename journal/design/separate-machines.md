@@ -57,6 +57,13 @@ that no run on one machine had shown, because there a checkout takes 1 ms instea
 | At 900k/s, one leaf "did not answer" for over 40 s | Work that grew with the waiters of the hottest row | Constant work per waiter, and a bounded queue |
 | At 900k/s that leaf ran at 76% CPU against 30% for the others, and twice halved the cluster's rate for 2 s | Each read of the hot row pinned all writes in flight of its partition | The reads of one iteration share a snapshot. Later runs at 800k to 1,200k/s had no such error; that leaf was not profiled again |
 
+## A rehearsal of release 0.4.0 at a tenth of the size
+
+**Question.** On one machine with 32 cores, 240 nodes saturate near 150,000 statements/s, and a round trip takes 0.3 ms. So that machine
+cannot show what happens when each aggregator has 2,500 TLS connections, 30,000 statements/s and several milliseconds to its leaves. Do
+4 aggregators and 20 leaves then carry their tenth of 1.2M statements/s through the brief's failures, without a growing queue or errors on
+healthy pairs? Eight machines are the fewest that give each one the load that it has in the full cluster.
+
 ## Mistakes in the method
 
 - Each client machine ran `verify` as soon as its own run had ended, while others were still
