@@ -56,6 +56,13 @@ StatusOr<Stream> JoinPlanner::PlanGroup(JoinGroup group, const optimizer::OrderR
   TL_ASSIGN_OR_RETURN(
       const optimizer::JoinOrder joins,
       optimizer::OrderJoins(std::move(group), order, request.run_count, statement_, costs_));
+  if (costs_ != nullptr && order.has_limit) return JoinBelowLimit(joins, order, request);
+  return JoinInOrder(joins, order, request, /*paginates=*/false);
+}
+
+StatusOr<Stream> JoinPlanner::JoinBelowLimit(const optimizer::JoinOrder& joins,
+                                             const optimizer::OrderRequest& order,
+                                             const QueryRequest& request) {
   StatusOr<Stream> stream = JoinInOrder(joins, order, request, /*paginates=*/false);
   // Only a scan can be read in pages, so a join within the partitions would read all its rows.
   if (stream.ok() && stream->needed_row_count && joins.sources.size() > 1 &&

@@ -37,13 +37,17 @@ class JoinPlanner {
     bool is_repeated = false;   // The join is started for each of many outer rows.
   };
 
+  [[gnu::noinline]] StatusOr<Stream> JoinBelowLimit(const optimizer::JoinOrder& joins,
+                                                    const optimizer::OrderRequest& order,
+                                                    const QueryRequest& request);
   // With `paginates`, the first table is read in pages, and all joins run on the aggregator.
   StatusOr<Stream> JoinInOrder(const optimizer::JoinOrder& joins, optimizer::OrderRequest order,
                                const QueryRequest& request, bool paginates);
 
   // Returns whether `lookup`, for each row of `left`, is better than a hash table of `right`.
-  bool PrefersLookups(const JoinStep& step, const ExpressionList& links, const Stream& left,
-                      const Stream& right, const Stream& lookup) const;
+  [[gnu::noinline]] bool PrefersLookups(const JoinStep& step, const ExpressionList& links,
+                                        const Stream& left, const Stream& right,
+                                        const Stream& lookup) const;
 
   // These three replace `left` by the join.
   Status JoinSource(const JoinStep& step, Stream& left);
