@@ -32,7 +32,13 @@ class SortBuffer {
     frame_.WriteSlots(node_.slots, &entry_);
     const std::string_view entry = entry_;
     TL_RETURN_IF_ERROR(sorter_.AddEntry(entry.substr(0, key_size), entry.substr(key_size)));
-    return sorter_.buffered_entry_count() / 2 >= limit_ ? Truncate() : OkStatus();
+    // A current last key ends the scans of sorted partitions early. Each truncation copies the
+    // rows.
+    constexpr uint64_t kMaxPageSize = 512;
+    const uint64_t spare_count =
+        node_.has_sorted_partitions && limit_ <= kMaxPageSize ? limit_ / 4 : limit_;
+    const uint64_t count = sorter_.buffered_entry_count();
+    return count >= limit_ && count - limit_ >= spare_count ? Truncate() : OkStatus();
   }
 
   // IsFirstKeyBeyondLimit() for a batch.

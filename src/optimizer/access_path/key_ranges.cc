@@ -140,6 +140,11 @@ class RangeFinder {
       const std::span operands(arguments[0]->arguments());
       return AnalyzeExclusion(operands[0], operands.subspan(1));
     }
+    if (function == FunctionId::kNot && arguments[0]->IsCall(FunctionId::kIsNull) &&
+        arguments[0]->arguments()[0]->type().nullable) {
+      return MakeBoxes(arguments[0]->arguments()[0],
+                       {.excluded = {expression::MakeConstant(Value::Null())}});
+    }
     if (function == FunctionId::kIsNull) {
       return MakeBoxes(
           arguments[0],
