@@ -178,6 +178,8 @@ void AddNodeCommands(CLI::App& app, Invocation& invocation) {
   CLI::App* leaf = AddNodeCommand(app, invocation, topology::Node::LEAF);
   leaf->add_flag("--spare", invocation.leaf.control.is_spare,
                  "Join as a spare instead of as a member");
+  leaf->add_flag("--witness-only", invocation.leaf.control.is_witness_only,
+                 "Hold no partitions, and only vote and witness, such as at a third site");
   leaf->add_option("--log-retention-hours", invocation.leaf.log_retention_hours,
                    "How long old log records stay readable for FORCE and the archive (default: 24)")
       ->check(CLI::Range(0U, kMaxLogRetentionHours));

@@ -11,6 +11,7 @@
 #include "execution/views/view_merge.h"
 #include "introspection/virtual_table.h"
 #include "planner/views/view_binding.h"
+#include "topology/failure_domains.h"
 #include "topology/placement.h"
 
 namespace twinleaf::introspection {
@@ -105,6 +106,15 @@ void GenerateAggregators(MetadataSource& source, RowWriter& writer) {
                    node->failure_domain(), FormatIsVoter(*status.map, *node),
                    GetMapVersion(status, *node), GetClockOffset(status, *node), GetRelease(*node),
                    GetClusterVersion(status, *node), GetMaxClusterVersion(*node)});
+  }
+}
+
+void GenerateFailureDomains(MetadataSource& source, RowWriter& writer) {
+  for (const auto& [name, domain] : topology::AnalyzeFailureDomains(*source.GetMap())) {
+    const bool is_survivable = domain.outage_cause.empty();
+    writer.AddRow({name, domain.aggregator_count, domain.leaf_count, domain.voter_count,
+                   domain.sole_partition_count, FormatBoolean(is_survivable),
+                   NullUnless(!is_survivable, domain.outage_cause)});
   }
 }
 
@@ -253,6 +263,10 @@ constexpr VirtualTable kTables[] = {
      "CLOCK_OFFSET_MICROSECONDS:signed "
      "RELEASE_VERSION CLUSTER_VERSION:int MAX_CLUSTER_VERSION:int",
      GenerateAggregators},
+    {"FAILURE_DOMAINS",
+     "NAME AGGREGATOR_COUNT:int LEAF_COUNT:int VOTER_COUNT:int SOLE_PARTITION_COUNT:int "
+     "IS_LOSS_SURVIVABLE OUTAGE_CAUSE",
+     GenerateFailureDomains},
     {"CLUSTER_PARTITIONS",
      "PARTITION_ID:int STATE PRIMARY_LEAF REPLICA_LEAF IS_REPLICA_IN_SYNC EPOCH:int "
      "COMMITTED_LSN:int COPIED_BYTES:int",
