@@ -14,6 +14,7 @@
 #include "aggregator/peer_service.h"
 #include "aggregator/replication/channel_runner.h"
 #include "aggregator/server_state.h"
+#include "aggregator/session/temporary_storage.h"
 #include "aggregator/session/user_locks.h"
 #include "aggregator/statements/statement_cache.h"
 #include "binlog/indexer.h"
@@ -42,6 +43,7 @@ class SqlThread {
   StatementCache& statements() { return statements_; }
   io::LongWorkScheduler& long_work() { return long_work_; }
   ddl::SchemaService& schema_service() { return schema_service_; }
+  TemporaryStorage& temporary_storage() { return temporary_storage_; }
   UserLockTable& user_locks() { return user_locks_; }
   locking::LockService& lock_service() { return lock_service_; }
   ConnectionMemory& connection_memory() { return connection_memory_; }
@@ -128,6 +130,8 @@ class SqlThread {
              GetMetadata()->global_variables.settings().binary_log_retention_seconds);
        },
        [this](Duration lag) { statistics_->binary_log_index_lag.Record(lag); }}};
+  TemporaryStorage temporary_storage_{
+      this, /*reclaims_blocks=*/statistics_ == &server_->threads[0].statistics};
   ChannelRunner channel_runner_{this};
 };
 

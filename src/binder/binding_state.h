@@ -51,6 +51,7 @@ struct BindingState {
                                              collation};
   bool parameters_fit = FitDerivedTypes(context.parameter_types, context.parameters);
   ExpressionList literal_checks = {};  // See plan::Statement.
+  ExpressionList relevances = {};      // The results of BindMatch().
   // By alias, the tables and views that the current query block names.
   std::multimap<std::string, sql::TableName> block_tables = {};
   bool changes_user_locks = false;

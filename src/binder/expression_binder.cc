@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "binder/fulltext_match.h"
 #include "binder/function_binder.h"
 #include "binder/literals.h"
 #include "binder/operators.h"
@@ -61,6 +62,9 @@ StatusOr<Expression> ExpressionBinder::BindCondition(const sql::Expression& node
     return MakeCall(GetOperatorFunction(node.op), std::move(terms));
   }
   TL_ASSIGN_OR_RETURN(Expression condition, BindInContext(node, {DataType::BigInt()}, scope));
+  if (!state_.relevances.empty()) {
+    TL_ASSIGN_OR_RETURN(condition, ConvertRelevanceTest(condition));
+  }
   if (is_below_or || !condition->IsCall(FunctionId::kIsNull) || node.arguments.size() != 1 ||
       node.arguments[0]->kind != Kind::kColumn) {
     return expression::CoerceConditionTerm(condition);
@@ -91,6 +95,7 @@ StatusOr<Expression> ExpressionBinder::BindStoredExpression(std::string_view tex
 }
 
 StatusOr<Expression> ExpressionBinder::BindDefault(const catalog::Column& column, Scope& row) {
+  if (column.IsGenerated()) return MakeConstant(Value::Null());
   if (const std::optional<Value> timestamp = catalog::GetTimestampDefault(column)) {
     return MakeConstant(*timestamp, column.type);
   }
@@ -178,6 +183,7 @@ StatusOr<Expression> ExpressionBinder::BindNode(const sql::Expression& node, Sco
     case Kind::kOperator:
       return BindOperator(node, scope);
     case Kind::kFunction:
+      if (IsMatch(node)) return BindMatch(node, scope, *this, state_);
       return functions_.BindFunction(node, scope);
     case Kind::kCase:
       return BindCall(node.has_operand ? FunctionId::kSimpleCase : FunctionId::kCase, node, scope);

@@ -31,7 +31,7 @@ Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source)
     source.has_forced_index |= hint.kind == sql::IndexHint::Kind::kForce;
     for (const std::string& name : hint.indexes) {
       const catalog::Index* index = table.FindIndex(name);
-      if (index == nullptr) {
+      if (index == nullptr || index->is_invisible) {
         return MakeError(errors::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", name,
                          source.alias);
       }
@@ -132,10 +132,7 @@ BoundFrom FromBinder::BindTable(const catalog::TablePointer& table, const std::s
                       table, position, source.get()});
   }
   for (uint32_t index = 0; index < table->indexes.size(); ++index) {
-    if (table->indexes[index].state == catalog::SchemaState::kPublic &&
-        !table->indexes[index].IsLookup()) {
-      source->usable_indexes.push_back(index);
-    }
+    if (table->indexes[index].IsSearchable()) source->usable_indexes.push_back(index);
   }
   return from;
 }
@@ -202,6 +199,8 @@ StatusOr<BoundFrom> FromBinder::BindNamedTable(const sql::TableReference& refere
     return common_tables_.BindReference(*definition, alias, outer, is_nullable);
   TL_ASSIGN_OR_RETURN(const sql::TableName name, state_.QualifyName(reference.table));
   if (catalog::TablePointer table = state_.context.catalog->FindTable(name.database, name.name)) {
+    if (table->is_temporary && state_.view_depth > 0)
+      return MakeUnsupportedError("a view whose table is hidden by a temporary table");
     TL_RETURN_IF_ERROR(statement_.ChargeWork(1 + table->columns.size() / 4));
     state_.RecordTableUse(name, TableOperation::kSelect);
     state_.block_tables.emplace(alias, name);

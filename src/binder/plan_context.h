@@ -63,7 +63,7 @@ struct PlanContext {
   PlanSettings settings;
   // sql_select_limit: the LIMIT of a SELECT that has none.
   uint64_t select_limit = UINT64_MAX;
-  // One for each parameter. Only their types (GetParameterType) are used, except by EXPLAIN.
+  // One for each parameter. Only their types (GetParameterType) are used by a cacheable plan.
   RowView parameters;
   ParameterStage parameter_stage = ParameterStage::kAsSent;
   ParameterTypes parameter_types = {};              // From the plan of ParameterStage::kUntyped.

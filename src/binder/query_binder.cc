@@ -10,7 +10,9 @@
 #include "binder/enum_extrema.h"
 #include "binder/expression_binder.h"
 #include "binder/from_binder.h"
+#include "binder/fulltext_match.h"
 #include "binder/grouping_check.h"
+#include "binder/indexed_expressions.h"
 #include "binder/literals.h"
 #include "binder/locking_clause.h"
 #include "binder/rollup.h"
@@ -119,6 +121,7 @@ Status QueryBinder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order,
     }
   }
   if (statement_.assigns_variables) RemoveAssignmentsFromOrder(query);
+  TL_RETURN_IF_ERROR(SubstituteIndexedExpressions(query, expressions_, state_));
   if (limit.count == nullptr) return OkStatus();
   plan::RowLimit& bound = query.limit.emplace();
   const ParameterType count_type{DataType::BigInt(/*is_unsigned=*/true),
@@ -196,6 +199,7 @@ StatusOr<LogicalQueryPointer> QueryBinder::BindQueryBlock(const sql::Query& quer
   last_block_tables_ = std::exchange(state_.block_tables, std::move(outer_tables));
   if (has_rollup) TL_RETURN_IF_ERROR(BindRollup(scope, statement_));
   InheritOrder(*bound, statement_.slots);
+  OrderByRelevance(*bound, state_);
   bound->is_volatile = statement_.volatile_call_count != volatile_call_count;
   common_tables_.AddBlock(query, bound, first_slot);
   --state_.block_depth;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/errors.h"
+#include "base/errors_adoption.h"
 #include "expression/coercion/coercion.h"
 
 namespace twinleaf::binder {
@@ -19,6 +19,30 @@ StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view st
 }
 
 }  // namespace
+
+Status CheckAssignable(const catalog::Table& table, uint32_t position) {
+  if (!table.columns[position].IsGenerated()) return OkStatus();
+  return MakeError(errors::kValueForGeneratedColumn,
+                   "The value specified for generated column '{}' in table '{}' is not allowed.",
+                   table.columns[position].name, table.name);
+}
+
+StatusOr<std::vector<plan::Assignment>> WriteBinder::BindGeneratedValues(const Source& source,
+                                                                         SlotSet changed_slots) {
+  const std::vector<catalog::Column>& columns = source.table->columns;
+  std::vector<plan::Assignment> assignments;
+  if (std::ranges::none_of(columns, &catalog::Column::IsGenerated)) return assignments;
+  Scope row = MakeRowScope(source, binder_.state().statement.slots);
+  for (uint32_t position = 0; position < columns.size(); ++position) {
+    if (!columns[position].IsGenerated()) continue;
+    TL_ASSIGN_OR_RETURN(Expression value, binder_.expressions().BindStoredExpression(
+                                              *columns[position].default_expression, row));
+    const Slot slot = source.first_slot + position;
+    if (ReadsAny(value, changed_slots)) changed_slots.insert(slot);
+    if (changed_slots.contains(slot)) assignments.push_back({position, std::move(value)});
+  }
+  return assignments;
+}
 
 Status WriteBinder::BindRowRules(const Source& source, plan::WriteTarget& target) {
   const catalog::Table& table = *source.table;
@@ -45,11 +69,17 @@ StatusOr<plan::Assignment> WriteBinder::BindAssignment(const Source& source, uin
   const catalog::Column& column = source.table->columns[position];
   plan::Assignment assignment{position, nullptr};
   if (value.kind == sql::Expression::Kind::kDefault && value.arguments.empty()) {
+    if (column.IsGenerated()) {
+      assignment.value =
+          binder_.state().statement.slots.MakeReference(source.first_slot + position);
+      return assignment;
+    }
     Scope row = MakeRowScope(source, binder_.state().statement.slots);
     TL_ASSIGN_OR_RETURN(assignment.value, binder_.expressions().BindDefault(column, row));
     if (column.sequence_id != 0) assignment.value = expression::MakeConstant(Value::Int(0));
     return assignment;
   }
+  TL_RETURN_IF_ERROR(CheckAssignable(*source.table, position));
   TL_ASSIGN_OR_RETURN(assignment.value,
                       binder_.expressions().BindColumnValue(value, column.type, scope));
   return assignment;
@@ -70,6 +100,14 @@ Status WriteBinder::BindAutomaticAssignments(const Source& source, plan::WriteTa
     TL_ASSIGN_OR_RETURN(value, expression::MakeAutomaticValue(value, columns[position].type));
     target.automatic_assignments.push_back({position, std::move(value)});
   }
+  SlotSet changed_slots;
+  for (const auto* assignments : {&target.assignments, &target.automatic_assignments}) {
+    for (const plan::Assignment& item : *assignments)
+      changed_slots.insert(source.first_slot + item.column);
+  }
+  TL_ASSIGN_OR_RETURN(const auto generated, BindGeneratedValues(source, std::move(changed_slots)));
+  target.automatic_assignments.insert(target.automatic_assignments.end(), generated.begin(),
+                                      generated.end());
   return OkStatus();
 }
 

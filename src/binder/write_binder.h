@@ -9,6 +9,9 @@
 
 namespace twinleaf::binder {
 
+// Fails if the column at `position` is generated.
+Status CheckAssignable(const catalog::Table& table, uint32_t position);
+
 // Binds the tables that a statement changes, their assignments, and the rules for their rows.
 class WriteBinder {
  public:
@@ -27,7 +30,12 @@ class WriteBinder {
   Status BindRowRules(const Source& source, plan::WriteTarget& target);
   StatusOr<plan::Assignment> BindAssignment(const Source& source, uint32_t position,
                                             const sql::Expression& value, Scope& scope);
-  // Binds ON UPDATE for the columns that `target` does not assign.
+  // Returns the assignments of the generated columns that depend on `changed_slots`, or are among
+  // them.
+  StatusOr<std::vector<plan::Assignment>> BindGeneratedValues(const Source& source,
+                                                              SlotSet changed_slots);
+  // Binds ON UPDATE for the columns that `target` does not assign, and the generated columns that
+  // can change.
   Status BindAutomaticAssignments(const Source& source, plan::WriteTarget& target);
 
   // Returns errors::kTargetTableInSubquery if a subquery that has been bound reads `target`.

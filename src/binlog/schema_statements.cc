@@ -47,9 +47,18 @@ std::string FormatColumn(const Column& column) {
 }
 
 // Returns the visible column of `old_table` whose values `column` takes over.
-std::optional<uint32_t> FindSourceColumn(const Table& old_table, const Column& column) {
+std::optional<uint32_t> FindSourceColumn(const Table& old_table, const Table& table,
+                                         const Column& column) {
   const std::optional<uint32_t> position = old_table.FindColumnById(column.id);
   if (!position || !old_table.columns[*position].is_hidden) return position;
+  if (column.IsGenerated()) {
+    // It is computed again in any case. Unlike DROP COLUMN, CHANGE COLUMN keeps the indexes.
+    const std::optional<uint32_t> source = old_table.FindColumn(column.name);
+    if (!source || old_table.columns[*source].IsVirtual() != column.IsVirtual())
+      return std::nullopt;
+    const std::optional<uint32_t> kept = table.FindColumnById(old_table.columns[*source].id);
+    return !kept || table.columns[*kept].is_hidden ? source : std::nullopt;
+  }
   const Column& hidden = old_table.columns[*position];
   if (hidden.generation_mode != catalog::GenerationMode::kEveryWrite) return std::nullopt;
   for (uint32_t i = 0; i < old_table.columns.size(); ++i) {
@@ -94,7 +103,7 @@ class TableAlteration {
   void AddColumnClauses() {
     std::set<uint32_t> unplaced_positions;
     for (const Column& column : new_.columns) {
-      const std::optional<uint32_t> source = FindSourceColumn(old_, column);
+      const std::optional<uint32_t> source = FindSourceColumn(old_, new_, column);
       if (source && !column.is_hidden) unplaced_positions.insert(*source);
     }
     for (uint32_t i = 0; i < old_.columns.size(); ++i) {
@@ -104,7 +113,7 @@ class TableAlteration {
     std::string position = "FIRST";
     for (const Column& column : new_.columns) {
       if (column.is_hidden) continue;
-      if (const std::optional<uint32_t> source = FindSourceColumn(old_, column)) {
+      if (const std::optional<uint32_t> source = FindSourceColumn(old_, new_, column)) {
         const Column& old_column = old_.columns[*source];
         const bool has_moved = unplaced_positions.find(*source) != unplaced_positions.begin();
         if (has_moved || FormatColumn(old_column) != FormatColumn(column)) {

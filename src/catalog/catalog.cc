@@ -152,7 +152,19 @@ const Database* Catalog::FindDatabase(std::string_view name) const {
   return found == databases_.end() ? nullptr : &found->second;
 }
 
+TablePointer Catalog::FindTemporaryTable(std::string_view database, std::string_view name) const {
+  const auto tables = temporary_tables_.find(database);
+  if (tables == temporary_tables_.end()) return nullptr;
+  const auto found = tables->second.find(name);
+  return found == tables->second.end() ? nullptr : found->second;
+}
+
 TablePointer Catalog::FindTable(std::string_view database, std::string_view name) const {
+  if (TablePointer table = FindTemporaryTable(database, name)) return table;
+  return FindPermanentTable(database, name);
+}
+
+TablePointer Catalog::FindPermanentTable(std::string_view database, std::string_view name) const {
   const Database* parent = FindDatabase(database);
   if (parent == nullptr) return nullptr;
   const auto found = parent->tables.find(name);
@@ -165,6 +177,7 @@ TablePointer Catalog::FindTable(TableId id) const {
 }
 
 const View* Catalog::FindView(std::string_view database, std::string_view name) const {
+  if (FindTemporaryTable(database, name) != nullptr) return nullptr;
   const Database* parent = FindDatabase(database);
   if (parent == nullptr) return nullptr;
   const auto found = parent->views.find(name);
@@ -172,7 +185,7 @@ const View* Catalog::FindView(std::string_view database, std::string_view name) 
 }
 
 TablePointer Catalog::FindParent(const Table& child, const ForeignKey& key) const {
-  TablePointer parent = FindTable(key.parent_database, key.parent_table);
+  TablePointer parent = FindPermanentTable(key.parent_database, key.parent_table);
   // A key that a job is adding has been validated against the job's final definitions.
   if (parent == nullptr || key.state != SchemaState::kPublic) return parent;
   return ValidateReference(child, key, *parent).ok() ? parent : nullptr;

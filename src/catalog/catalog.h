@@ -73,12 +73,15 @@ class Catalog {
   uint64_t version() const { return version_; }
   const NameMap<Database>& databases() const { return databases_; }
   const std::map<TableId, TablePointer>& tables() const { return tables_; }
+  const NameMap<NameMap<TablePointer>>& temporary_tables() const { return temporary_tables_; }
   // The locks of all tables that have one.
   const std::vector<TableLock>& table_locks() const { return table_locks_; }
 
   // These return null if there is no such object.
   const Database* FindDatabase(std::string_view name) const;
   TablePointer FindTable(std::string_view database, std::string_view name) const;
+  TablePointer FindPermanentTable(std::string_view database, std::string_view name) const;
+  TablePointer FindTemporaryTable(std::string_view database, std::string_view name) const;
   TablePointer FindTable(TableId id) const;
   const View* FindView(std::string_view database, std::string_view name) const;
 
@@ -95,6 +98,11 @@ class Catalog {
   // keeps its name, lock and foreign keys.
   void ReplaceTable(const TablePointer& table);
   void ReplaceView(const View& view);
+  // In such a copy, hides any table or view with the name of `table`. Only the searches by name
+  // find it.
+  void AddTemporaryTable(const TablePointer& table) {
+    temporary_tables_[table->database][table->name] = table;
+  }
 
  private:
   Status AddTable(TablePointer table);
@@ -103,6 +111,7 @@ class Catalog {
   uint32_t next_id_ = 1;
   NameMap<Database> databases_;
   std::map<TableId, TablePointer> tables_;
+  NameMap<NameMap<TablePointer>> temporary_tables_;  // By database and name.
   std::vector<TableLock> table_locks_;
   std::map<TableId, std::vector<ForeignKeyReference>> referencing_keys_;
 };

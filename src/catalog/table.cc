@@ -39,6 +39,7 @@ void EncodeColumn(const Column& column, stored::Column& output) {
   output.set_initial_value(column.initial_value);
   output.set_comment(column.comment);
   output.set_ttl_interval(column.ttl_interval);
+  output.set_generated_kind(static_cast<uint32_t>(column.generated_kind));
 }
 
 StatusOr<Column> DecodeColumn(const stored::Column& input) {
@@ -51,7 +52,8 @@ StatusOr<Column> DecodeColumn(const stored::Column& input) {
                 .generation_mode = static_cast<GenerationMode>(input.generation_mode()),
                 .initial_value = input.initial_value(),
                 .comment = input.comment(),
-                .ttl_interval = input.ttl_interval()};
+                .ttl_interval = input.ttl_interval(),
+                .generated_kind = static_cast<GeneratedKind>(input.generated_kind())};
   if (!type_reader.ok()) {
     // The error names the remedy for a type of an earlier release.
     DataTypeProto type;
@@ -85,6 +87,8 @@ void EncodeIndex(const Index& index, stored::Index& output) {
   output.set_is_declared_local(index.is_declared_local);
   output.set_lookup_part_count(index.lookup_part_count);
   output.set_routing_part_count(index.routing_part_count);
+  output.set_is_fulltext(index.is_fulltext);
+  output.set_is_invisible(index.is_invisible);
   output.set_state(static_cast<uint32_t>(index.state));
   output.set_comment(index.comment);
   if (!index.shadow.has_value()) return;
@@ -113,6 +117,8 @@ Index DecodeIndex(const stored::Index& input) {
   index.is_declared_local = input.is_declared_local();
   index.lookup_part_count = input.lookup_part_count();
   index.routing_part_count = input.routing_part_count();
+  index.is_fulltext = input.is_fulltext();
+  index.is_invisible = input.is_invisible();
   if (!input.has_shadow()) return index;
   const stored::ShadowLayout& shadow = input.shadow();
   index.shadow = {.stores_rows = shadow.stores_rows(),
@@ -147,7 +153,9 @@ ForeignKey DecodeForeignKey(const stored::ForeignKey& input) {
 
 bool HasValidPositions(const Table& table) {
   const auto is_position = [&](uint32_t position) { return position < table.columns.size(); };
-  const auto is_valid_column = [](const Column& column) { return column.id <= kMaxColumnId; };
+  const auto is_valid_column = [](const Column& column) {
+    return column.id <= kMaxColumnId && (!column.IsGenerated() || column.HasExpressionDefault());
+  };
   const auto is_valid_index = [&](const Index& index) {
     if (index.shadow.has_value() &&
         !(std::ranges::all_of(index.shadow->primary_key, is_position, &IndexColumn::position) &&
@@ -214,6 +222,7 @@ bool Index::StartsWith(std::span<const uint32_t> positions) const {
 }
 
 uint32_t Index::CountWholeParts() const {
+  if (is_fulltext) return 0;
   const auto is_prefix = [](const IndexColumn& part) { return part.prefix_length != 0; };
   return std::ranges::find_if(columns, is_prefix) - columns.begin();
 }
@@ -351,6 +360,7 @@ std::string EncodeTable(const Table& table) {
   output.set_database(table.database);
   output.set_name(table.name);
   output.set_is_reference(table.is_reference);
+  output.set_is_temporary(table.is_temporary);
   for (const Column& column : table.columns) EncodeColumn(column, *output.add_columns());
   output.set_next_column_id(table.next_column_id);
   output.mutable_shard_key()->Assign(table.shard_key.begin(), table.shard_key.end());
@@ -396,6 +406,7 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   table->database = input.database();
   table->name = input.name();
   table->is_reference = input.is_reference();
+  table->is_temporary = input.is_temporary();
   for (const stored::Column& column : input.columns()) {
     TL_ASSIGN_OR_RETURN(table->columns.emplace_back(), DecodeColumn(column));
   }

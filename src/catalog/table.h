@@ -38,6 +38,8 @@ bool AreNamesSpelledAlike(std::string_view left, std::string_view right);
 // Names the key range of an index or a sequence in every partition. Unique in the cluster, nonzero,
 // and never reused.
 using StorageId = uint32_t;
+// The exception: the ids from this one on belong to temporary tables, which no catalog lists.
+inline constexpr StorageId kFirstTemporaryId = StorageId{1} << 31;
 
 // The steps of an online schema change. Only kPublic elements are read. Writers add entries to, or
 // enforce, an element from kWriteOnly on, and delete its entries from kDeleteOnly on.
@@ -56,10 +58,18 @@ enum class GenerationMode : uint8_t {
   kExactInverse,
 };
 
+// Rows hold the values of both kinds of generated columns. The kind decides only which definitions
+// are valid.
+enum class GeneratedKind : uint8_t { kNone, kVirtual, kStored };
+
 struct Column {
   bool HasExpressionDefault() const {
     return default_expression && default_expression->starts_with('(');
   }
+  bool IsGenerated() const { return generated_kind != GeneratedKind::kNone; }
+  bool IsVirtual() const { return generated_kind == GeneratedKind::kVirtual; }
+  // Returns whether the column holds the value of an expression in an index.
+  bool IsIndexExpression() const { return is_hidden && IsGenerated(); }
 
   ColumnId id = 0;
   std::string name;
@@ -81,6 +91,8 @@ struct Column {
   // Such as "30 DAY": a row is deleted that long after the column's value. At most one column of
   // a table has it.
   std::string ttl_interval;
+  // A generated column always has the value of its `default_expression`, which is in parentheses.
+  GeneratedKind generated_kind = GeneratedKind::kNone;
 };
 
 struct IndexColumn {
@@ -112,8 +124,13 @@ struct Index {
   std::string GetLookupName() const { return name + " lookup"; }
   // Returns whether the first columns are those at `positions`, in full.
   bool StartsWith(std::span<const uint32_t> positions) const;
-  // Returns the number of columns before the first one with a prefix length.
+  // Returns the number of columns before the first one with a prefix length, and 0 for a full-text
+  // index.
   uint32_t CountWholeParts() const;
+  // Returns whether a query may read ranges of the index.
+  bool IsSearchable() const {
+    return state == SchemaState::kPublic && !IsLookup() && !is_fulltext && !is_invisible;
+  }
 
   StorageId id = 0;
   std::string name;
@@ -140,6 +157,10 @@ struct Index {
   // Nonzero only in a lookup index: the number of leading columns that shard its entries. An entry
   // with NULL in one of them is in the partition of its row, so that those share no partition.
   uint32_t routing_part_count = 0;
+  // It has an entry for each word of its columns. It is never unique, and global only as a shadow.
+  bool is_fulltext = false;
+  // INVISIBLE: writers maintain it and constraints use it, but queries do not.
+  bool is_invisible = false;
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull };
@@ -252,6 +273,8 @@ struct Table {
   PendingCutover pending_cutover = PendingCutover::kNone;
   // Set in the intermediate versions of a schema change.
   std::optional<ChangeSettings> change_settings;
+  // Only one session sees the table.
+  bool is_temporary = false;
 };
 
 using TablePointer = std::shared_ptr<const Table>;

@@ -1,5 +1,6 @@
 #include "execution/table_codec.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/cluster_version.h"
 #include "execution/malformed_error.h"
+#include "expression/fulltext/words.h"
 #include "types/format.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"
@@ -162,6 +164,28 @@ void IndexCodec::EncodeKey(RowView row, std::string* key) const {
   if (!HasUniqueKey(row)) AppendKeyParts(GetPrimaryKey(), row, key);
 }
 
+std::vector<std::string> IndexCodec::EncodeFulltextKeys(RowView row) const {
+  std::string row_key;
+  AppendKeyParts(GetPrimaryKey(), row, &row_key);
+  std::string key = MakeDocumentKeyPrefix(index_->id);
+  ByteWriter(&key).WriteBigEndian<uint32_t>(HashShardKey(row_key) >> 32);
+  std::vector<std::string> keys = {key + row_key};
+  absl::flat_hash_set<std::string_view> known_words;
+  for (const catalog::IndexColumn& part : index_->columns) {
+    if (row[part.position].kind() != ValueKind::kString) continue;
+    fulltext::Word word;
+    for (fulltext::Tokenizer words(row[part.position].GetString()); words.ReadWord(&word);) {
+      if (!word.IsIndexed() || !known_words.insert(word.text).second) continue;
+      key = key_prefix_;
+      fulltext::AppendWordKey(word, table_->columns[part.position].type.collation, &key);
+      keys.push_back(key.append(row_key));
+    }
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  return keys;
+}
+
 void IndexCodec::EncodeKeyPrefix(RowView row, size_t part_count, std::string* prefix) const {
   prefix->assign(key_prefix_);
   AppendKeyParts(std::span(key_columns_).first(part_count), row, prefix);
@@ -178,7 +202,7 @@ void IndexCodec::EncodeValue(RowView row, std::string* value) const {
       WriteValue(row[position], writer);
     }
   }
-  if (StoresRows()) return;
+  if (StoresRows() || index_->is_fulltext) return;
   for (const catalog::IndexColumn& column : stored_columns_) {
     WriteValue(TruncateValue(row[column.position], table_->columns[column.position].type,
                              column.prefix_length),

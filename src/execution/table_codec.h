@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -19,6 +20,12 @@ namespace twinleaf::execution {
 
 // Returns the first bytes of every key of an index or a sequence.
 std::string MakeKeyPrefix(catalog::StorageId id);
+
+// Returns the start of the keys that each row has once in a full-text index. A big-endian hash of
+// 32 bits follows.
+inline std::string MakeDocumentKeyPrefix(catalog::StorageId id) {
+  return MakeKeyPrefix(id) + std::string(2, '\0');
+}
 
 // Returns whether a row can move to another partition and keep its primary key.
 inline bool HasMovableRows(const catalog::Table& table) {
@@ -73,6 +80,21 @@ class IndexCodec {
   // Returns whether no other row may have the key of `row`: the index is unique and no part is
   // NULL.
   bool HasUniqueKey(RowView row) const;
+
+  // Returns the keys of `row` in a full-text index, sorted.
+  std::vector<std::string> EncodeFulltextKeys(RowView row) const;
+  // Calls `visit()` with each key of `row` in `*key`. Only a full-text index has several.
+  template <typename Visitor>
+  void VisitKeys(RowView row, std::string* key, Visitor visit) const {
+    if (!index_->is_fulltext) {
+      EncodeKey(row, key);
+      return visit();
+    }
+    for (std::string& word_key : EncodeFulltextKeys(row)) {
+      *key = std::move(word_key);
+      visit();
+    }
+  }
 
   // These replace the content of their output.
   void EncodeKey(RowView row, std::string* key) const;

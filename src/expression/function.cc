@@ -114,9 +114,9 @@ struct Registry {
     for (const auto group :
          {GetArithmeticFunctions(), GetBitFunctions(), GetCastFunctions(), GetComparisonFunctions(),
           GetControlFunctions(), GetDateFunctions(), GetDateFormatFunctions(),
-          GetEncodingFunctions(), GetIntervalFunctions(), GetJsonFunctions(), GetMathFunctions(),
-          GetParameterFunctions(), GetRegexFunctions(), GetSessionFunctions(),
-          GetStringFunctions()}) {
+          GetEncodingFunctions(), GetFulltextFunctions(), GetIntervalFunctions(),
+          GetJsonFunctions(), GetMathFunctions(), GetParameterFunctions(), GetRegexFunctions(),
+          GetSessionFunctions(), GetStringFunctions()}) {
       for (const Function& function : group) {
         AddNames(function.id, function.names);
         functions[static_cast<size_t>(function.id)] = &function;

@@ -173,6 +173,7 @@ std::span<const Function> GetControlFunctions();
 std::span<const Function> GetDateFunctions();
 std::span<const Function> GetDateFormatFunctions();
 std::span<const Function> GetEncodingFunctions();
+std::span<const Function> GetFulltextFunctions();
 std::span<const Function> GetIntervalFunctions();
 std::span<const Function> GetJsonFunctions();
 std::span<const Function> GetMathFunctions();

@@ -73,19 +73,25 @@ DefaultDescription DescribeLiteralDefault(const DataType& type, std::string text
 std::string FormatIndex(const Table& table, const Index& index) {
   std::vector<std::string> parts;
   for (const catalog::IndexColumn& part : index.columns) {
-    parts.push_back(QuoteIdentifier(table.columns[part.position].name));
+    const Column& column = table.columns[part.position];
+    parts.push_back(column.IsIndexExpression() ? "(" + FormatGeneration(column) + ")"
+                                               : QuoteIdentifier(column.name));
     if (part.prefix_length != 0) parts.back() += fmt::format("({})", part.prefix_length);
     if (part.is_descending) parts.back() += " DESC";
   }
   const bool is_declared_global = index.is_global && !table.RequiresGlobalIndex(index);
   const std::string head =
       IsPrimaryKey(index) ? "PRIMARY KEY"
-                          : fmt::format("{}{}KEY {}", index.is_unique ? "UNIQUE " : "",
+                          : fmt::format("{}{}KEY {}",
+                                        index.is_unique     ? "UNIQUE "
+                                        : index.is_fulltext ? "FULLTEXT "
+                                                            : "",
                                         is_declared_global ? HideFromMysql("GLOBAL") + " " : "",
                                         QuoteIdentifier(index.name));
-  return fmt::format("{} ({}){}{}", head, fmt::join(parts, ","),
+  return fmt::format("{} ({}){}{}{}", head, fmt::join(parts, ","),
                      index.is_declared_local ? " " + HideFromMysql("LOCAL") : "",
-                     FormatComment(" COMMENT ", index.comment));
+                     FormatComment(" COMMENT ", index.comment),
+                     index.is_invisible ? " /*!80000 INVISIBLE */" : "");
 }
 
 std::string FormatForeignKey(const Table& table, const catalog::ForeignKey& key) {
@@ -131,7 +137,7 @@ std::vector<TableElement> ListTableElements(const Table& table) {
 
 DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone) {
   using Kind = DefaultDescription::Kind;
-  if (!column.default_expression.has_value()) return {};
+  if (!column.default_expression.has_value() || column.IsGenerated()) return {};
   if (const std::optional<Value> timestamp = catalog::GetTimestampDefault(column)) {
     return DescribeLiteralDefault(column.type, FormatValue(*timestamp, column.type, time_zone));
   }
@@ -141,8 +147,7 @@ DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone) {
   const sql::Expression& value = **parsed;
   if (column.HasExpressionDefault()) {
     text = sql::FormatExpression(value, {.default_introducer = "utf8mb4"});
-    return {Kind::kExpression, absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"'", "\\'"}}),
-            "(" + text + ")"};
+    return {Kind::kExpression, EscapeExpression(text), "(" + text + ")"};
   }
   if (value.kind == sql::Expression::Kind::kFunction) {
     text = value.arguments.empty() ? "CURRENT_TIMESTAMP"
@@ -150,6 +155,21 @@ DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone) {
     return {Kind::kCurrentTime, text, text};
   }
   return DescribeLiteralDefault(column.type, column.type.IsNumeric() ? text : value.text);
+}
+
+std::string FormatGeneration(const Column& column) {
+  if (!column.IsGenerated()) return "";
+  const StatusOr<sql::ExpressionPointer> parsed = sql::ParseExpression(*column.default_expression);
+  return parsed.ok() ? sql::FormatExpression(**parsed, {.default_introducer = "utf8mb4"})
+                     : *column.default_expression;
+}
+
+std::string_view FormatGeneratedKind(const Column& column) {
+  return column.generated_kind == catalog::GeneratedKind::kStored ? "STORED" : "VIRTUAL";
+}
+
+std::string EscapeExpression(const std::string& text) {
+  return absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"'", "\\'"}});
 }
 
 std::string FormatCurrentTime(const DataType& type) {
@@ -175,7 +195,7 @@ std::vector<const Index*> ListIndexes(const Table& table) {
     if (!index.is_hidden) indexes.push_back(&index);
   }
   std::ranges::stable_sort(indexes, {}, [&](const Index* index) {
-    if (!index->is_unique) return 3;
+    if (!index->is_unique) return index->is_fulltext ? 4 : 3;
     return IsPrimaryKey(*index) ? 0 : HasNullablePart(table, *index) ? 2 : 1;
   });
   return indexes;
@@ -208,12 +228,16 @@ std::string FormatColumn(const Table& table, const Column& column, TimeZone time
     if (!is_inherited) text += fmt::format(" CHARACTER SET {}", collation.character_set_name);
     if (!is_inherited || !collation.is_default) text += fmt::format(" COLLATE {}", collation.name);
   }
+  if (column.IsGenerated()) {
+    text += fmt::format(" GENERATED ALWAYS AS ({}) {}", FormatGeneration(column),
+                        FormatGeneratedKind(column));
+  }
   if (!column.type.nullable) {
     text += " NOT NULL";
   } else if (column.type.id == TypeId::kTimestamp) {
     text += " NULL";
   }
-  text += FormatDefaultClause(column, time_zone);
+  if (!column.IsGenerated()) text += FormatDefaultClause(column, time_zone);
   if (column.on_update_expression) text += " ON UPDATE " + FormatCurrentTime(column.type);
   if (column.sequence_id != 0) text += " AUTO_INCREMENT";
   return text + FormatComment(" COMMENT ", column.comment);
@@ -226,7 +250,8 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
   }
   for (const TableElement& element : ListTableElements(table)) lines.push_back(element.definition);
 
-  std::string text = fmt::format("CREATE TABLE {} (\n  {}\n) ENGINE=InnoDB",
+  std::string text = fmt::format("CREATE {}TABLE {} (\n  {}\n) ENGINE=InnoDB",
+                                 table.is_temporary ? "TEMPORARY " : "",
                                  QuoteIdentifier(table.name), fmt::join(lines, ",\n  "));
   if (table.auto_increment_start > 1 && table.FindAutoIncrementColumn().has_value()) {
     text += fmt::format(" AUTO_INCREMENT={}", table.auto_increment_start);

@@ -51,6 +51,13 @@ std::string FormatColumn(const catalog::Table& table, const catalog::Column& col
 std::string FormatCreateTable(const catalog::Table& table, TimeZone time_zone);
 std::string FormatCreateView(const catalog::View& view);
 
+// Returns the expression of a generated `column`, and an empty string for any other.
+std::string FormatGeneration(const catalog::Column& column);
+// Returns "VIRTUAL" or "STORED".
+std::string_view FormatGeneratedKind(const catalog::Column& column);
+// Returns the expression `text` as information_schema shows it.
+std::string EscapeExpression(const std::string& text);
+
 }  // namespace twinleaf::introspection
 
 #endif  // TWINLEAF_INTROSPECTION_DEFINITION_TEXT_H_

@@ -95,6 +95,8 @@ std::string FormatExtra(const Column& column, const DefaultDescription& descript
   if (column.sequence_id != 0) words.emplace_back("auto_increment");
   if (description.kind >= DefaultDescription::Kind::kCurrentTime)
     words.emplace_back("DEFAULT_GENERATED");
+  if (column.IsGenerated())
+    words.push_back(fmt::format("{} GENERATED", FormatGeneratedKind(column)));
   if (column.on_update_expression) words.push_back("on update " + FormatCurrentTime(column.type));
   return fmt::to_string(fmt::join(words, " "));
 }
@@ -147,7 +149,7 @@ void AddColumns(const Table& table, TimeZone time_zone, RowWriter& writer) {
          FormatExtra(column, description),
          "select,insert,update,references",
          column.comment,
-         ""});
+         EscapeExpression(FormatGeneration(column))});
   }
 }
 
@@ -188,10 +190,13 @@ void GenerateStatistics(MetadataSource& source, RowWriter& writer) {
       for (const IndexColumn& part : index->columns) {
         const Column& column = table->columns[part.position];
         writer.AddRow({kCatalog, table->database, table->name, !index->is_unique, table->database,
-                       index->name, ++ordinal, column.name, part.is_descending ? "D" : "A", 0,
+                       index->name, ++ordinal, NullUnless(!column.is_hidden, column.name),
+                       NullUnless(!index->is_fulltext, part.is_descending ? "D" : "A"), 0,
                        NullUnless(part.prefix_length != 0, part.prefix_length), kNull,
-                       column.type.nullable ? "YES" : "", "BTREE", index->is_global ? "global" : "",
-                       index->comment, "YES"});
+                       column.type.nullable ? "YES" : "", index->is_fulltext ? "FULLTEXT" : "BTREE",
+                       index->is_global ? "global" : "", index->comment,
+                       FormatBoolean(!index->is_invisible),
+                       NullUnless(column.is_hidden, EscapeExpression(FormatGeneration(column)))});
       }
     }
   }
@@ -233,7 +238,8 @@ void GenerateTableConstraints(MetadataSource& source, RowWriter& writer) {
 
 std::optional<std::string> FindReferencedKeyName(const catalog::Catalog& catalog,
                                                  const ForeignKey& key) {
-  const catalog::TablePointer parent = catalog.FindTable(key.parent_database, key.parent_table);
+  const catalog::TablePointer parent =
+      catalog.FindPermanentTable(key.parent_database, key.parent_table);
   if (parent == nullptr) return kNull;
   for (const Index* index : ListIndexes(*parent)) {
     const auto get_name = [&](const IndexColumn& part) {

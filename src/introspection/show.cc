@@ -188,7 +188,8 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
         {{"Database", database.name},
          {"Create Database", apply_dialect(FormatCreateDatabase(database, show.if_not_exists))}});
   }
-  if (const auto view = database.views.find(name); view != database.views.end()) {
+  const catalog::TablePointer temporary = catalog.FindTemporaryTable(database.name, name);
+  if (const auto view = database.views.find(name); view != database.views.end() && !temporary) {
     if (!session.IsReadable(database.name, name)) {
       return MakeError(errors::kTableAccessDenied,
                        "The definition of view '{}' needs the SELECT privilege", name);
@@ -217,7 +218,7 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
   }
   if (show.kind == Kind::kCreateView) return ddl::MakeWrongKindError({database.name, name}, "VIEW");
   // A table that is restored from a dump must not generate the values of deleted rows again.
-  catalog::Table table = *database.tables.at(name);
+  catalog::Table table = temporary ? *temporary : *database.tables.at(name);
   TL_ASSIGN_OR_RETURN(table.auto_increment_start, session.ReadAutoIncrementValue(table));
   return BuildConstantQuery(
       {{"Table", name},
@@ -247,7 +248,7 @@ StatusOr<sql::QueryPointer> BuildShowQuery(const sql::ShowStatement& show,
   }
   const bool names_table = show.kind >= Kind::kColumns && show.kind <= Kind::kCreateView &&
                            show.kind != Kind::kCreateDatabase;
-  if (names_table &&
+  if (names_table && source.catalog().FindTemporaryTable(object.database, object.name) == nullptr &&
       ((!found->tables.contains(object.name) && !found->views.contains(object.name)) ||
        !source.IsListed(object.database, object.name))) {
     return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", object.database,

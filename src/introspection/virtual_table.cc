@@ -101,6 +101,8 @@ std::vector<const catalog::Database*> MetadataSource::ListDatabases() const {
 }
 
 std::vector<const catalog::Table*> MetadataSource::ListTables() const {
+  if (const auto table = catalog().FindTemporaryTable(scope_.database, scope_.name))
+    return {table.get()};
   std::vector<const catalog::Table*> tables;
   for (const catalog::Database* database : ListDatabases()) {
     for (const auto& [name, table] : database->tables) {

@@ -62,6 +62,8 @@ struct Source {
   std::vector<uint32_t> usable_indexes;
   bool has_forced_index = false;  // FORCE INDEX has chosen `usable_indexes`.
   bool has_index_hints = false;
+  // If set, the source has only `key_slot`. See plan::Scan::counts_documents.
+  std::optional<plan::FulltextSearch> counted_search;
   LogicalQueryPointer query;
   JoinGroup group;
   std::vector<Branch> branches;

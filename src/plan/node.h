@@ -85,6 +85,14 @@ struct IndexSearch {
 // The rows that any of the searches finds.
 using IndexUnion = std::vector<IndexSearch>;
 
+// The rows that MATCH ... AGAINST finds in one full-text index, or a superset of them.
+struct FulltextSearch {
+  uint32_t index = 0;
+  Expression text;
+  bool is_boolean = false;
+  Expression finds_all_rows;  // Optional. If it is true, the scan ignores its searches.
+};
+
 struct ColumnSlot {
   uint32_t column = 0;  // Position in the table.
   Slot slot = 0;
@@ -131,6 +139,11 @@ struct Scan {
   // The partition's arguments replace `ranges`. They list the begin and end keys of intervals in
   // scan order; an empty end marks a single key. Only execution::IntervalRouter sets it.
   bool has_routed_intervals = false;
+  // If not empty, a scan of the primary index without `ranges` reads only the rows of these.
+  std::vector<FulltextSearch> fulltext_searches = {};
+  // The scan returns one row instead, whose `key_slot` has the partition's document counts for the
+  // only full-text search. See expression/fulltext/fulltext_functions.h.
+  bool counts_documents = false;
 };
 
 // Reads a table whose rows the aggregator generates, such as one of information_schema.

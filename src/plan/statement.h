@@ -38,9 +38,11 @@ struct WriteTarget {
   // For UPDATE and ON DUPLICATE KEY UPDATE. Applied to `row` in order, so that each sees the
   // converted results of the earlier ones.
   std::vector<Assignment> assignments;
-  // ON UPDATE CURRENT_TIMESTAMP: applied only if `assignments` changed the row.
+  // ON UPDATE CURRENT_TIMESTAMP, then the affected generated columns: applied only if `assignments`
+  // changed the row.
   std::vector<Assignment> automatic_assignments;
-  // Applied in order to every new row image, before `checks`.
+  // The hidden columns of a running schema change. Applied in order to every new row image, before
+  // `checks`.
   std::vector<Assignment> generated_columns;
   std::vector<Check> checks;
   // In an UPDATE of a join, `assignments` do not see the results of the earlier ones.
@@ -49,6 +51,8 @@ struct WriteTarget {
   bool reads_first_target = false;
   // The tables with a running schema change that foreign key actions can reach from this one. Each
   // has the `generated_columns` and `checks` of its change, and column `i` in slot `i` of its own.
+  // So has a table whose generated columns read a foreign key: they are its
+  // `automatic_assignments`.
   std::vector<WriteTarget> cascade_targets = {};
 };
 
@@ -84,6 +88,9 @@ struct Insert {
   std::vector<uint32_t> evaluation_order = {};
   // The source has no order, and its rows can reference each other.
   bool writes_parents_first = false;
+  // The table's generated columns, in order. They are computed from the converted row in
+  // `target.row`.
+  std::vector<Assignment> generated_values = {};
 };
 
 // UPDATE or DELETE. `source` returns rows that are locked exclusively and current, in each target's

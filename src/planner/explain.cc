@@ -198,6 +198,10 @@ class Explainer {
     for (const plan::IndexUnion& alternative : scan.alternatives) {
       text += FormatProperty("alternative", FormatIndexUnion(alternative, *scan.table));
     }
+    for (const plan::FulltextSearch& search : scan.fulltext_searches) {
+      text += FormatProperty(scan.counts_documents ? "document_counts" : "fulltext",
+                             scan.table->indexes[search.index].name + ": " + Format(search.text));
+    }
     if (scan.distinct_part_count != 0) text += fmt::format(" loose={}", scan.distinct_part_count);
     if (scan.direction == ScanDirection::kBackward) text += " backward";
     text += FormatCondition("filter", scan.filter);

@@ -124,6 +124,8 @@ StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Scan& scan,
   }
   TL_RETURN_IF_ERROR(ResolveExpression(scan.previous_key, &read_slots));
   TL_RETURN_IF_ERROR(ResolveExpression(scan.last_key, &read_slots));
+  for (plan::FulltextSearch& search : scan.fulltext_searches)
+    TL_RETURN_IF_ERROR(ResolveExpression(search.text, &read_slots));
   Usage usage = ResolveScan(scan.columns, required, read_slots);
   if (scan.key_slot) usage.written.insert(*scan.key_slot);
   return usage;

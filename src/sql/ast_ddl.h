@@ -25,16 +25,19 @@ struct ColumnDefinition {
   bool is_auto_increment = false;
   std::string comment;
   bool is_default_parenthesized = false;
+  ExpressionPointer generation;  // GENERATED ALWAYS AS.
+  bool is_stored = false;
 };
 
 struct KeyPart {
   std::string column;
   uint32_t prefix_length = 0;
   bool is_descending = false;
+  ExpressionPointer expression;  // Replaces `column`.
 };
 
 struct IndexDefinition {
-  enum class Kind : uint8_t { kPrimary, kUnique, kPlain };
+  enum class Kind : uint8_t { kPrimary, kUnique, kPlain, kFulltext };
 
   Kind kind = Kind::kPlain;
   std::string name;
@@ -42,6 +45,7 @@ struct IndexDefinition {
   bool is_global = false;
   std::string comment;
   bool is_local = false;  // Excludes `is_global`.
+  bool is_invisible = false;
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull };
@@ -114,6 +118,7 @@ struct CreateTable {
   TableOptions options;
   std::optional<TableName> like;
   QueryPointer query;  // Of CREATE TABLE ... SELECT.
+  bool is_temporary = false;
 };
 
 // DROP TABLE and DROP VIEW.
@@ -122,6 +127,7 @@ struct DropTables {
   bool if_exists = false;
   bool is_view = false;
   bool is_materialized = false;
+  bool is_temporary = false;
 };
 
 struct TruncateTable {
@@ -145,6 +151,8 @@ struct AlterAction {
     kDropForeignKey,  // `name`.
     kDropCheck,       // `name`.
     kDropConstraint,  // `name`.
+    kShowIndex,       // ALTER INDEX `name` VISIBLE.
+    kHideIndex,       // ALTER INDEX `name` INVISIBLE.
   };
 
   Kind kind = Kind::kAddColumn;

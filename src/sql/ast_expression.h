@@ -163,6 +163,7 @@ enum class VariableScope : uint8_t { kDefault, kSession, kGlobal };
 //   SUBSTRING(a FROM b FOR c), POSITION(a IN b)  substring(a, b, c), locate(a, b)
 //   TRIM([BOTH|LEADING|TRAILING] [b] FROM a)     trim(a[, b]), ltrim(a[, b]), rtrim(a[, b])
 //   a -> path, a ->> path                        json_extract, json_unquote(json_extract)
+//   MATCH (a, b) AGAINST (s [IN BOOLEAN MODE])   match(a, b, s) [with `text` = "boolean"]
 //   CURRENT_TIMESTAMP, LOCALTIME[STAMP]          now(); CURRENT_DATE curdate(), CURRENT_TIME
 //   curtime() CURRENT_USER, UTC_DATE, ...                  a call without arguments COUNT(*)
 //   count() without arguments GROUP_CONCAT(... SEPARATOR s)                group_concat(...) with

@@ -170,6 +170,11 @@ class Formatter {
     }
   }
 
+  void WriteMatch(const Expression& node) {
+    Write("(match (", ExpressionList(node.arguments.begin(), node.arguments.end() - 1),
+          ") against ((", node.arguments.back(), node.text.empty() ? ")))" : ") in boolean mode))");
+  }
+
   void WriteCase(const Expression& node) {
     size_t index = 0;
     Write("(case");
@@ -219,6 +224,7 @@ class Formatter {
       case Kind::kOperator:
         return WriteOperator(node);
       case Kind::kFunction:
+        if (node.name == "match" && node.arguments.size() > 1) return WriteMatch(node);
         Write(node.name, "(");
         WriteArguments(node);
         Write(")");

@@ -323,6 +323,12 @@ void AppendSortKey(std::string_view text, Collation collation, std::string* outp
   output->push_back('\0');
 }
 
+void AppendPrimaryWeights(std::string_view text, Collation collation, std::string* output) {
+  const Weighting weighting = GetCollationInfo(collation).weighting;
+  if (weighting != kBytes) return AppendWeights(text, WeightTable::GetLevels(weighting)[0], output);
+  for (const char byte : text) AppendEscapedKeyByte(byte, output);
+}
+
 size_t FindSubstring(std::string_view text, std::string_view needle, Collation collation) {
   const Weighting weighting = GetCollationInfo(collation).weighting;
   if (collation == Collation::kBinary) return FindBytes(text, needle);

@@ -101,6 +101,9 @@ int CompareStrings(std::string_view left, std::string_view right, Collation coll
 // Appends a key whose byte order is the order of CompareStrings. Its only zero byte is the last.
 // Keys are a stored format.
 void AppendSortKey(std::string_view text, Collation collation, std::string* output);
+// Appends the weights of the first level, without padding or zero bytes. They start with those of
+// each prefix of `text`. Unless `collation` pads with spaces, the sort key starts with them.
+void AppendPrimaryWeights(std::string_view text, Collation collation, std::string* output);
 
 // Returns the offset of the first characters of `text` that equal `needle`, or npos.
 size_t FindSubstring(std::string_view text, std::string_view needle, Collation collation);

@@ -103,7 +103,10 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
   found_row_count_ = result.found_row_count.value_or(found_row_count_);
   if (!status.ok()) last_error_ = status;
   if (!settings().records_notes) RemoveNotes(evaluation_.warnings);
-  if (HasErrorCode(status, errors::kOutcomeUnknown)) user_locks_.NoteUnknownOutcome();
+  if (HasErrorCode(status, errors::kOutcomeUnknown)) {
+    user_locks_.NoteUnknownOutcome();
+    temporary_tables_.NoteUnknownOutcome();
+  }
   KeepSideEffects();
   transaction_.RecordSnapshot(*metadata_->catalog);
   EndCommand(status);
@@ -112,7 +115,10 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
 void Session::EndCommand(const Status& status) {
   // Clients take this error to mean that the whole transaction was rolled back.
   if (!status.ok() && HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
-  if (!transaction_.IsOpen()) transaction_.used_resources().Clear();
+  if (!transaction_.IsOpen()) {
+    transaction_.used_resources().Clear();
+    temporary_tables_.ReleaseDroppedTables();
+  }
   table_locks_.EndStatement();
   statement_text_ = {};
   prepared_settings_ = nullptr;
@@ -331,8 +337,13 @@ Status Session::CheckVisible(const sql::TableName& name) const {
 
 void Session::PinMetadata() {
   metadata_ = thread_->GetMetadata();
-  if (account_ != nullptr && account_version_ == metadata_->version()) return;
-  account_version_ = metadata_->version();
+  if (!temporary_tables_.empty()) [[unlikely]] {
+    metadata_ = temporary_tables_.ExtendMetadata(metadata_);
+    account_version_ = UINT64_MAX;  // The copy is replaced without a new version.
+  } else if (std::exchange(account_version_, metadata_->version()) == metadata_->version() &&
+             account_ != nullptr) {
+    return;
+  }
   account_ = metadata_->accounts.Find(identity_.user, identity_.account_host);
   if (account_ == nullptr || account_->id() != identity_.account_id) {
     account_ = &Account::default_instance();

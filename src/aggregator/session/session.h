@@ -11,6 +11,7 @@
 
 #include "aggregator/connection/message_memory.h"
 #include "aggregator/session/table_locks.h"
+#include "aggregator/session/temporary_tables.h"
 #include "aggregator/session/transaction_control.h"
 #include "aggregator/session/user_lock_undo_log.h"
 #include "aggregator/sql_thread.h"
@@ -74,6 +75,7 @@ class Session final : public expression::SessionAccess,
   const TransactionControl& transaction() const { return transaction_; }
   // Returns zero unless the open transaction has a snapshot.
   uint64_t GetSnapshotTimestamp() const { return transaction_.data().GetSnapshotTimestamp(); }
+  TemporaryTables& temporary_tables() { return temporary_tables_; }
   const UserLocks& user_locks() const { return user_locks_; }
   TableLocks& table_locks() { return table_locks_; }
   const TableLocks& table_locks() const { return table_locks_; }
@@ -233,6 +235,7 @@ class Session final : public expression::SessionAccess,
   std::string database_;
   std::string state_changes_;
   SystemVariables variables_;
+  TemporaryTables temporary_tables_{&thread_->temporary_storage()};  // Outlasts the transaction.
   TransactionControl transaction_;
   TableLocks table_locks_{this};
   std::map<std::string, UserVariable, std::less<>> user_variables_;

@@ -32,7 +32,8 @@ void AddRelatedTables(const catalog::Table& table, TableOperation operation,
     const catalog::Table& written = *writes[i].first;
     const bool is_delete = writes[i].second == TableOperation::kDelete;
     for (const catalog::ForeignKey& key : written.foreign_keys) {
-      const catalog::TablePointer parent = catalog.FindTable(key.parent_database, key.parent_table);
+      const catalog::TablePointer parent =
+          catalog.FindPermanentTable(key.parent_database, key.parent_table);
       if (parent != nullptr && !is_delete) accesses.Add(parent->id, Mode::kRead);
     }
     if (writes[i].second == TableOperation::kInsert) continue;
@@ -65,6 +66,12 @@ locking::ResourceSet ListTableAccesses(std::span<const planner::TableUse> direct
     for (const planner::TableUse& source : indirect_uses) add_use(source, use.operation);
   }
   return accesses;
+}
+
+bool RemoveTemporaryTables(const catalog::Catalog& catalog, std::vector<planner::TableUse>& uses) {
+  return std::erase_if(uses, [&](const planner::TableUse& use) {
+           return catalog.FindTemporaryTable(use.database, use.name) != nullptr;
+         }) != 0;
 }
 
 size_t HashLockedDefinitions(const locking::ResourceSet& locked, const catalog::Catalog& catalog) {

@@ -3,6 +3,7 @@
 
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "catalog/catalog.h"
 #include "locking/resource_set.h"
@@ -30,6 +31,9 @@ locking::ResourceSet ListTableAccesses(std::span<const planner::TableUse> direct
 // Returns a hash of what clients can see of the definitions that `locked` covers. A schema change
 // by another session changes it, and a statement that the lock permits does not.
 size_t HashLockedDefinitions(const locking::ResourceSet& locked, const catalog::Catalog& catalog);
+
+// Temporary tables need neither privileges nor locks. Returns whether `uses` had one.
+bool RemoveTemporaryTables(const catalog::Catalog& catalog, std::vector<planner::TableUse>& uses);
 
 }  // namespace twinleaf::aggregator
 

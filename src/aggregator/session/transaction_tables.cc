@@ -78,7 +78,8 @@ std::vector<catalog::TablePointer> FindCascadeTargets(const ExecutablePlan& plan
 
 // Returns whether the default and the ON UPDATE value of `earlier` are valid for `later`.
 bool CanKeepDefault(const catalog::Column& earlier, const catalog::Column& later) {
-  if (earlier.is_hidden || later.is_hidden || earlier.sequence_id != 0 || later.sequence_id != 0 ||
+  if (earlier.is_hidden || later.is_hidden || earlier.IsGenerated() || later.IsGenerated() ||
+      earlier.sequence_id != 0 || later.sequence_id != 0 ||
       (!earlier.default_expression && !earlier.type.nullable)) {
     return false;
   }
@@ -202,7 +203,9 @@ Status TransactionTables::CheckWrittenTables(const catalog::Catalog& catalog) co
 }
 
 const catalog::Catalog& TransactionTables::RestoreDefaults(const catalog::Catalog& catalog) {
-  if (std::exchange(compared_version_, catalog.version()) != catalog.version()) {
+  // Temporary tables change without a new version.
+  if (std::exchange(compared_version_, catalog.version()) != catalog.version() ||
+      (private_catalog_ && private_catalog_->temporary_tables() != catalog.temporary_tables())) {
     private_catalog_.reset();
     // The earliest entry of a table is applied last.
     for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {

@@ -55,7 +55,7 @@ std::map<uint32_t, uint32_t> ChooseLookups(const Table& table,
                                            const plan::TableStatistics& statistics) {
   std::map<uint32_t, uint32_t> part_counts;
   for (const Index& index : table.indexes) {
-    if (index.is_hidden || index.is_declared_local) continue;
+    if (index.is_hidden || index.is_invisible || index.is_declared_local) continue;
     const uint32_t min_count = CountSelectiveParts(table, index, statistics, kRetentionFactor);
     if (min_count != 0 && min_count <= index.lookup_part_count) continue;
     part_counts[index.id] = CountSelectiveParts(table, index, statistics, /*tolerance=*/1);

@@ -37,6 +37,8 @@ StatusOr<sql::ColumnDefinition> DeriveColumn(const planner::ResultColumn& select
   catalog::Column column{.type = GetStoredType(selected.type)};
   if (selected.table != nullptr) column = selected.table->columns[selected.position];
   column.name = "c";
+  if (std::exchange(column.generated_kind, {}) != catalog::GeneratedKind::kNone)
+    column.default_expression.reset();
   column.type.nullable = selected.type.nullable;
   if (std::exchange(column.sequence_id, 0) != 0) column.default_expression = "0";
   TL_ASSIGN_OR_RETURN(
@@ -116,6 +118,7 @@ StatusOr<planner::StatementPlan> PlanAndAdmitQuery(const sql::Query& source,
     StatusOr<planner::StatementPlan> planned;
     session.compiler().RunPlanner([&] { planned = planner::PlanQuery(source, context); });
     TL_ASSIGN_OR_RETURN(planner::StatementPlan query, std::move(planned));
+    RemoveTemporaryTables(*context.catalog, query.table_uses);
     TL_RETURN_IF_ERROR(CheckPlanPrivileges({.table_uses = query.table_uses}, session));
     const locking::ResourceSet accesses =
         ListTableAccesses(query.table_uses, query.indirect_table_uses, *context.catalog);
@@ -126,6 +129,17 @@ StatusOr<planner::StatementPlan> PlanAndAdmitQuery(const sql::Query& source,
 }
 
 }  // namespace
+
+Status AddQueryColumns(const Request& request, sql::CreateTable& create,
+                       sql::InsertStatement& insert) {
+  TL_ASSIGN_OR_RETURN(const planner::StatementPlan query,
+                      PlanAndAdmitQuery(*insert.query, request));
+  TL_RETURN_IF_ERROR(AddSelectedColumns(query.columns, request.session.settings().time_zone,
+                                        create.elements.columns));
+  insert.columns.clear();
+  for (const planner::ResultColumn& column : query.columns) insert.columns.push_back(column.name);
+  return OkStatus();
+}
 
 Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   Session& session = request.session;
@@ -140,11 +154,7 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   }
 
   sql::InsertStatement insert{.query = std::exchange(create.query, nullptr)};
-  TL_ASSIGN_OR_RETURN(const planner::StatementPlan query,
-                      PlanAndAdmitQuery(*insert.query, request));
-  TL_RETURN_IF_ERROR(
-      AddSelectedColumns(query.columns, session.settings().time_zone, create.elements.columns));
-  for (const planner::ResultColumn& column : query.columns) insert.columns.push_back(column.name);
+  TL_RETURN_IF_ERROR(AddQueryColumns(request, create, insert));
   create.table.name = ddl::MakeUnfinishedTableName((*session.thread().environment().random)());
   insert.table = create.table;
   create.if_not_exists = false;

@@ -244,6 +244,8 @@ StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::st
 PlanPointer FindCachedPlan(std::string_view key, const planner::PlanContext& context,
                            Session& session) {
   if (context.catalog != session.metadata().catalog.get()) return nullptr;
+  if (!session.temporary_tables().empty())
+    return session.temporary_tables().plans().Find(key, context);
   return session.thread().statements().plans().Find(key, context);
 }
 
@@ -253,6 +255,10 @@ void CachePlan(std::string_view key, const planner::PlanContext& context, const 
   if (plan->is_cacheable && context.catalog == session.thread().GetMetadata()->catalog.get()) {
     session.thread().statements().plans().Insert(key, context, plan,
                                                  session.compiler().EstimatePlanSize(*plan));
+  } else if (plan->is_cacheable && !session.temporary_tables().empty() &&
+             context.catalog == session.metadata().catalog.get()) {
+    session.temporary_tables().plans().Insert(key, context, plan,
+                                              session.compiler().EstimatePlanSize(*plan));
   }
 }
 

@@ -47,6 +47,11 @@ Status ChecksumTables(const std::vector<sql::TableName>& names, const Request& r
 // tells.
 PlanPointer DescribeShow(const sql::Statement& statement, Session& session);
 
+ddl::SessionContext MakeSessionContext(Session& session);
+// Adds the columns of `insert.query` to `create`, and makes them the columns of `insert`.
+Status AddQueryColumns(const Request& request, sql::CreateTable& create,
+                       sql::InsertStatement& insert);
+
 // The caller of these two has checked the privileges for the table that they change, and admitted
 // the change past table locks.
 Status CreateTableFromQuery(sql::CreateTable create, const Request& request);

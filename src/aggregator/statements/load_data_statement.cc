@@ -148,7 +148,8 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
       TL_ASSIGN_OR_RETURN(const PlanPointer plan,
                           BuildPlan(statement, MakePlanContext(session, request.parameters)));
       // A subquery of the table would see the rows of earlier batches.
-      if (plan->write_only_table_ids.empty()) {
+      if (table.is_temporary ? !std::get<sql::LoadDataStatement>(statement.node).assignments.empty()
+                             : plan->write_only_table_ids.empty()) {
         TL_RETURN_IF_ERROR(batches.AppendRemainingBatches(batch));
       }
       TL_ASSIGN_OR_RETURN(const execution::StatementResult outcome,
@@ -172,7 +173,7 @@ StatusOr<std::optional<execution::StatementResult>> LoadAsJob(const sql::Stateme
   MonotonicTime election_deadline = MonotonicTime::max();
   bool is_large = false;
   for (catalog::TablePointer current = table;
-       !session.transaction().IsOpen() &&
+       !session.transaction().IsOpen() && !table->is_temporary &&
        (current->foreign_keys.empty() || !session.settings().checks_foreign_keys);) {
     if (!is_large) {
       TL_ASSIGN_OR_RETURN(is_large, batches.ReadAhead(kMinJobBatchCount));
@@ -234,6 +235,7 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
 // A load that runs as a job executes no plan through ExecutePlan().
 Status AdmitLoad(const sql::LoadDataStatement& statement, const catalog::Table& table,
                  Session& session) {
+  if (table.is_temporary) return OkStatus();
   const planner::TableUse uses[] = {{table.database, table.name, planner::TableOperation::kInsert}};
   // The load reports an error of planning itself.
   const auto plan = BuildPlan({AddColumnList(statement, table)}, MakePlanContext(session, {}));

@@ -74,6 +74,7 @@ StatusOr<LockScope> ResolveScope(const std::vector<Lock>& locks, bool allows_vie
   for (const Lock& lock : locks) {
     TL_ASSIGN_OR_RETURN(const std::string database, session.ResolveDatabase(lock.table.database));
     const std::string& name = lock.table.name;
+    if (catalog.FindTemporaryTable(database, name) != nullptr) continue;
     const Mode mode = lock.is_write ? Mode::kWrite : Mode::kRead;
     TL_RETURN_IF_ERROR(CheckPrivileges(
         session.account(), privilege::kLockTables | privilege::kSelect, database, name));

@@ -211,6 +211,12 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
                                                     const planner::PlanContext& context) {
   TL_ASSIGN_OR_RETURN(planner::StatementPlan planned, planner::PlanStatement(statement, context));
   auto plan = std::make_shared<ExecutablePlan>();
+  plan->uses_temporary_table = RemoveTemporaryTables(*context.catalog, planned.table_uses);
+  plan->writes_only_temporary_tables =
+      plan->uses_temporary_table &&
+      std::ranges::all_of(planned.table_uses, [](const planner::TableUse& use) {
+        return use.operation == planner::TableOperation::kSelect;
+      });
   for (const auto* uses : {&planned.table_uses, &planned.indirect_table_uses}) {
     for (const planner::TableUse& use : *uses) {
       if (use.operation == planner::TableOperation::kLock) continue;
@@ -318,7 +324,7 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
                                                  execution::ResultSink* sink,
                                                  execution::VirtualTableReader* input) {
   Session& session = request.session;
-  if (!plan.table_uses.empty()) {
+  if (!plan.table_uses.empty() || plan.uses_temporary_table) {
     TL_RETURN_IF_ERROR(CheckPlanPrivileges(plan, session));
     if (plan.is_unrestricted_write && session.settings().refuses_unrestricted_writes) {
       return MakeError(errors::kUnrestrictedWrite,
@@ -326,8 +332,8 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
                        "WHERE that uses a KEY column");
     }
     if (session.has_converted_text()) TL_RETURN_IF_ERROR(RefuseBinaryColumns(plan, session));
-    TL_RETURN_IF_ERROR(
-        session.transaction().PrepareStatement(!plan.is_query || plan.has_exclusive_read));
+    TL_RETURN_IF_ERROR(session.transaction().PrepareStatement(
+        (!plan.is_query || plan.has_exclusive_read) && !plan.writes_only_temporary_tables));
   }
   GeneratedTableReader generated_tables(&session);
   execution::StatementContext context = MakeStatementContext(plan, request);

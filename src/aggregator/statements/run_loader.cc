@@ -100,6 +100,8 @@ class RunPipeline {
     return total_;
   }
 
+  uint64_t entry_count() const { return entry_count_; }
+
  private:
   class BatchWriter final : public execution::BulkWriter {
    public:
@@ -141,6 +143,7 @@ class RunPipeline {
         }
         builder.Finish(pipeline_.load_id_, batch_.GetLines(), index_);
       });
+      pipeline_.entry_count_ += builder.GetEntryCount();
       return ddl::StoreRuns(pipeline_.thread_.schema_service().resources(), table, builder);
     }
 
@@ -225,6 +228,7 @@ class RunPipeline {
   OrderedSection input_section_;
   OrderedSection id_section_;  // Ids are generated in the order of the file.
   uint64_t batch_count_ = 0;
+  uint64_t entry_count_ = 0;
   size_t running_batch_count_ = 0;
   bool is_finished_ = false;
   std::map<uint64_t, Status> errors_;  // By the index of the batch.
@@ -239,7 +243,7 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
   Session& session = request.session;
   std::optional<execution::StatementResult> total;
   const auto load_rows = [&](const catalog::Catalog& catalog, access::LoadId load_id,
-                             ddl::ProgressReporter report) -> StatusOr<uint64_t> {
+                             ddl::ProgressReporter report) -> StatusOr<ddl::LoadSize> {
     planner::PlanContext context = MakePlanContext(session, request.parameters);
     context.catalog = &catalog;
     TL_ASSIGN_OR_RETURN(const PlanPointer plan, BuildPlan(statement, context));
@@ -252,10 +256,10 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     const size_t max_batch_size =
         GetMemoryBudget() / kMemoryPerBatchByte / GetConcurrentBatchCount(session.thread());
     batches.set_batch_size(std::min(kBatchSizeFactor * batches.batch_size(), max_batch_size));
-    TL_ASSIGN_OR_RETURN(total, RunPipeline(*plan, *current, load_id, batches, request, report,
-                                           CallsFunctions(statement, *current))
-                                   .Run());
-    return total->matched_rows;
+    RunPipeline pipeline(*plan, *current, load_id, batches, request, report,
+                         CallsFunctions(statement, *current));
+    TL_ASSIGN_OR_RETURN(total, pipeline.Run());
+    return ddl::LoadSize{total->matched_rows, pipeline.entry_count()};
   };
   const ddl::SessionContext context{
       .user_locks = session.user_locks().ListLocks(),

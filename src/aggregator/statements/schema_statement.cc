@@ -8,6 +8,7 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/schema_admission.h"
+#include "aggregator/statements/temporary_table_statement.h"
 #include "base/errors.h"
 #include "catalog/catalog_memory.h"
 #include "ddl/definitions/table_editor.h"
@@ -227,16 +228,21 @@ Status RunSchemaChange(const Statement& statement, const Request& request) {
 
 }  // namespace
 
+ddl::SessionContext MakeSessionContext(Session& session) {
+  return MakeSessionContext(session, session.account());
+}
+
 Status CreateFilledTable(const sql::CreateTable& create, const sql::TableName& final_name,
                          absl::FunctionRef<Status()> fill, Session& session) {
-  return session.thread().schema_service().CreateFilledTable(
-      create, final_name, fill, MakeSessionContext(session, session.account()));
+  return session.thread().schema_service().CreateFilledTable(create, final_name, fill,
+                                                             MakeSessionContext(session));
 }
 
 StatusOr<catalog::TablePointer> OpenTable(const sql::TableName& name, Privileges required,
                                           Session& session) {
   TL_ASSIGN_OR_RETURN(const std::string database, session.ResolveDatabase(name.database));
-  catalog::TablePointer table;
+  catalog::TablePointer table = session.metadata().catalog->FindTemporaryTable(database, name.name);
+  if (table != nullptr) return table;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
     TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), required, database, name.name));
     table = session.metadata().catalog->FindTable(database, name.name);
@@ -248,6 +254,8 @@ StatusOr<catalog::TablePointer> OpenTable(const sql::TableName& name, Privileges
 
 Status ExecuteStatement(const sql::DdlStatement& statement, const Request& request) {
   Session& session = request.session;
+  if (ConcernsTemporaryTable(statement, session))
+    return ExecuteTemporaryTableStatement(statement, request);
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(
       [&] { return std::visit(SchemaAuthorizer(&session), statement.command); }));
   if (AddsDefinitions(statement, session)) TL_RETURN_IF_ERROR(CheckCatalogGrowth(session));

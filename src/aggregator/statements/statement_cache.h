@@ -52,6 +52,8 @@ struct ExecutablePlan {
   bool locks_former_keys = false;  // See planner::PlanContext.
   bool is_unrestricted_write = false;
   bool has_exclusive_read = false;
+  bool uses_temporary_table = false;  // The lists above omit those.
+  bool writes_only_temporary_tables = false;
 };
 
 using PlanPointer = std::shared_ptr<const ExecutablePlan>;

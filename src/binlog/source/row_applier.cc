@@ -38,12 +38,25 @@ std::string FormatKey(const Table& table, const LiteralRow& row) {
   return text + ')';
 }
 
+// Returns `row` with DEFAULT for its generated columns.
+LiteralRow OmitGeneratedValues(const Table& table, LiteralRow row) {
+  size_t index = 0;
+  for (const catalog::Column& column : table.columns) {
+    if (column.is_hidden || row.empty()) continue;
+    if (column.IsGenerated()) row[index] = "DEFAULT";
+    ++index;
+  }
+  return row;
+}
+
 std::string FormatRowCondition(const Table& table, const LiteralRow& row) {
   if (!table.HasHiddenKey()) return FormatKey(table, {}) + " = " + FormatKey(table, row);
   std::vector<std::string> conditions;
+  size_t index = 0;
   for (const catalog::Column& column : table.columns) {
     if (column.is_hidden) continue;
-    const std::string& literal = row[conditions.size()];
+    const std::string& literal = row[index++];
+    if (column.IsGenerated()) continue;
     const std::string name = QuoteIdentifier(column.name);
     std::string& condition = conditions.emplace_back(fmt::format("{} <=> {}", name, literal));
     if (column.type.IsString() && !column.type.HasMembers() && !column.type.IsBinaryString()) {
@@ -51,6 +64,7 @@ std::string FormatRowCondition(const Table& table, const LiteralRow& row) {
                                name, literal);
     }
   }
+  if (conditions.empty()) conditions.emplace_back("TRUE");
   return fmt::format("{} LIMIT 1", fmt::join(conditions, " AND "));
 }
 
@@ -143,7 +157,8 @@ Status RowApplier::AddNetChange(const catalog::TablePointer& table, const Source
   NetChange& net_change = changes[table->HasHiddenKey() ? fmt::to_string(changes.size())
                                                         : FormatKey(*table, change.new_row)];
   if (net_change.new_row) return MakeDuplicateRowError(*table);
-  net_change.new_row = fmt::format("({})", fmt::join(change.new_row, ","));
+  net_change.new_row =
+      fmt::format("({})", fmt::join(OmitGeneratedValues(*table, change.new_row), ","));
   return OkStatus();
 }
 
@@ -178,16 +193,17 @@ Status RowApplier::FlushTable(const TableChanges& changes) {
 Status RowApplier::ApplyChange(const Table& table, const SourceRowChange& change) {
   const char* modifier = HasInvalidEnum(table, change.new_row) ? "IGNORE " : "";
   if (change.old_row.empty()) {
-    TL_ASSIGN_OR_RETURN(const uint64_t inserted_count,
-                        execute_(fmt::format("INSERT {}INTO {} VALUES ({})", modifier,
-                                             QualifyName(table), fmt::join(change.new_row, ","))));
+    TL_ASSIGN_OR_RETURN(
+        const uint64_t inserted_count,
+        execute_(fmt::format("INSERT {}INTO {} VALUES ({})", modifier, QualifyName(table),
+                             fmt::join(OmitGeneratedValues(table, change.new_row), ","))));
     return inserted_count == 0 ? MakeDuplicateRowError(table) : OkStatus();
   }
+  const LiteralRow new_row = OmitGeneratedValues(table, change.new_row);
   std::vector<std::string> assignments;
   for (const catalog::Column& column : table.columns) {
     if (column.is_hidden || change.new_row.empty()) continue;
-    assignments.push_back(QuoteIdentifier(column.name) + " = " +
-                          change.new_row[assignments.size()]);
+    assignments.push_back(QuoteIdentifier(column.name) + " = " + new_row[assignments.size()]);
   }
   const std::string head = assignments.empty()
                                ? "DELETE FROM " + QualifyName(table)

@@ -98,8 +98,8 @@ class RunStorer {
           RunWithRetries([&] { return StoreRuns(attempt_.resources, *fencing_table_, *runs); }));
     }
     attempt_.report.set_row_count(attempt_.report.row_count() + *row_count);
-    attempt_.report.set_entry_count(attempt_.report.entry_count() +
-                                    *row_count * CountEntriesPerRow(attempt_.resources, *table_));
+    attempt_.report.set_entry_count(attempt_.report.entry_count() + local_runs.GetEntryCount() +
+                                    scattered_runs.GetEntryCount());
     rows_.clear();
     batch_entry_count_ = 0;
     ++batch_count_;

@@ -5,9 +5,10 @@
 #include <set>
 #include <utility>
 
-#include "base/errors.h"
+#include "base/errors_adoption.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
+#include "ddl/definitions/generated_columns.h"
 #include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/materialized_views.h"
 #include "ddl/definitions/publication.h"
@@ -115,7 +116,9 @@ class Alteration {
       return MakeError(errors::kAllColumnsDropped,
                        "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
+    RemoveUnusedIndexExpressions(table_);
     TL_RETURN_IF_ERROR(UpdateColumnNames());
+    TL_RETURN_IF_ERROR(UpdateIndexExpressionTypes(table_));
     TL_RETURN_IF_ERROR(SetTtl(statement_.options, table_));
     TL_RETURN_IF_ERROR(ChangeShardKey());
     ReleaseLookupIndexes(old_, table_);
@@ -285,16 +288,26 @@ class Alteration {
     return OkStatus();
   }
 
+  Status MakeUnknownIndexError(std::string_view name) const {
+    return MakeError(errors::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", name,
+                     table_.name);
+  }
+
   Status RenameIndex(const sql::AlterAction& action) {
     const Index* index = table_.FindIndex(action.name);
-    if (index == nullptr || index->name == kPrimaryIndexName) {
-      return MakeError(errors::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", action.name,
-                       table_.name);
-    }
+    if (index == nullptr || index->name == kPrimaryIndexName)
+      return MakeUnknownIndexError(action.name);
     if (!AreNamesEqual(action.name, action.new_name)) {
       TL_RETURN_IF_ERROR(ValidateNewIndexName(action.new_name, table_));
     }
     table_.indexes[index - table_.indexes.data()].name = action.new_name;
+    return OkStatus();
+  }
+
+  Status SetIndexVisibility(const std::string& name, bool is_invisible) {
+    const Index* index = table_.FindIndex(name);
+    if (index == nullptr) return MakeUnknownIndexError(name);
+    table_.indexes[index - table_.indexes.data()].is_invisible = is_invisible;
     return OkStatus();
   }
 
@@ -305,6 +318,9 @@ class Alteration {
         return DropIndex(name);
       case Kind::kRenameIndex:
         return RenameIndex(action);
+      case Kind::kShowIndex:
+      case Kind::kHideIndex:
+        return SetIndexVisibility(name, action.kind == Kind::kHideIndex);
       case Kind::kDropForeignKey:
         return EraseByName(table_.foreign_keys, name) ? OkStatus() : MakeNothingToDropError(name);
       case Kind::kDropCheck:
@@ -352,6 +368,10 @@ class Alteration {
   Status ChangeColumn(uint32_t position, const sql::AlterAction& action) {
     Column& current = table_.columns[position];
     TL_ASSIGN_OR_RETURN(Column column, BuildColumn(action.column, table_, builder_.evaluation()));
+    if (column.IsVirtual() != current.IsVirtual()) {
+      return MakeError(errors::kUnsupportedOnGeneratedColumn,
+                       "'Changing the STORED status' is not supported for generated columns.");
+    }
     column.id = current.id;
     column.initial_value = current.initial_value;
     column.ttl_interval = current.ttl_interval;
@@ -406,6 +426,9 @@ class Alteration {
     if (action.kind != Kind::kRenameColumn) new_default_ids_.insert(column.id);
     if (action.kind == Kind::kChangeColumn) return ChangeColumn(*position, action);
     if (action.kind == Kind::kSetDefault) {
+      if (column.IsGenerated())
+        return MakeError(errors::kIncorrectUsage,
+                         "Incorrect usage of DEFAULT and generated column");
       // In this clause, MySQL ignores the parentheses of a literal.
       sql::ColumnDefinition definition = action.column;
       if (definition.default_value != nullptr &&
@@ -470,6 +493,10 @@ class Alteration {
       return OkStatus();
     }
     for (const uint32_t input : old_graph_.GetColumns({ElementKind::kColumn, old_position})) {
+      if (const auto kept = table_.FindColumnById(old_.columns[input].id);
+          old_column.IsGenerated() &&
+          (!kept || !AreNamesEqual(table_.columns[*kept].name, old_.columns[input].name)))
+        return MakeGenerationInputError(old_column, old_.columns[input]);
       if (table_.FindColumnById(old_.columns[input].id)) continue;
       return MakeError(errors::kColumnNeededByDefault,
                        "Column '{}' of table '{}' has a default value expression dependency and "
@@ -529,7 +556,8 @@ class Alteration {
            std::ranges::any_of(
                graph.ListDependents(position, ElementKind::kColumn), [this](size_t index) {
                  const catalog::ColumnId id = table_.columns[index].id;
-                 return !old_.FindColumnById(id) && !transition_.converted_columns.contains(id);
+                 return table_.columns[index].IsGenerated() ||
+                        (!old_.FindColumnById(id) && !transition_.converted_columns.contains(id));
                });
   }
 
@@ -549,11 +577,41 @@ class Alteration {
                      column.name);
   }
 
+  // A generated column keeps its values unless its definition or an input changes. Its inputs must
+  // have been planned.
+  Status PlanGeneratedColumn(uint32_t position, const DependencyGraph& graph) {
+    Column& column = table_.columns[position];
+    if (const std::optional<uint32_t> old_position = old_.FindColumnById(column.id)) {
+      const Column& old_column = old_.columns[*old_position];
+      const auto is_kept = [this](uint32_t input) {
+        return old_.FindColumnById(table_.columns[input].id).has_value();
+      };
+      if (column.default_expression == old_column.default_expression &&
+          column.type.WithNullable(true) == old_column.type.WithNullable(true) &&
+          std::ranges::all_of(graph.GetColumns({ElementKind::kColumn, position}), is_kept) &&
+          CanChangeInPlace(old_column.name, old_column.type, column.type, transition_.conditions)) {
+        return OkStatus();
+      }
+      if (IsKeyColumn(old_, *old_position) ||
+          old_graph_.HasDependent(*old_position, ElementKind::kForeignKey) ||
+          old_graph_.HasDependent(*old_position, ElementKind::kReferencingKey)) {
+        return MakeUnsupportedError(
+            "changing the values of a generated column in a primary, shard or foreign key");
+      }
+      column.id = table_.next_column_id++;
+      column.initial_value.clear();
+      transition_.converted_columns[column.id] = old_column.id;
+    }
+    transition_.computed_columns.insert(column.id);
+    return OkStatus();
+  }
+
   // Decides where the values of each column come from. A converted column gets a new id.
   Status PlanColumnData() {
     const DependencyGraph graph(table_);
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
       Column& column = table_.columns[position];
+      if (column.IsGenerated()) continue;
       const std::optional<uint32_t> old_position = old_.FindColumnById(column.id);
       if (!old_position.has_value()) {
         if (column.sequence_id != 0) {
@@ -607,6 +665,10 @@ class Alteration {
         table_.auto_increment_start = std::max(table_.auto_increment_start, *highest_value_ + 1);
         transition_.numbering->max_explicit_value = table_.auto_increment_start - 1;
       }
+    }
+    for (uint32_t position = 0; position < table_.columns.size(); ++position) {
+      if (table_.columns[position].IsGenerated())
+        TL_RETURN_IF_ERROR(PlanGeneratedColumn(position, graph));
     }
     std::vector<uint32_t> key_positions = old_.shard_key;
     for (const IndexColumn& part : old_.GetPrimaryIndex().columns) {

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "binder/type_name.h"
 #include "catalog/timestamp_default.h"
+#include "ddl/definitions/generated_columns.h"
 #include "ddl/names.h"
 #include "expression/coercion/coercion.h"
 #include "planner/planner.h"
@@ -69,6 +70,10 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
   TL_ASSIGN_OR_RETURN(column.type, binder::ResolveTypeName(definition.type, collation));
   TL_RETURN_IF_ERROR(ValidateColumnType(column.type, column.name));
   column.type.nullable = definition.is_nullable.value_or(true) && !definition.is_auto_increment;
+  if (definition.generation != nullptr) {
+    TL_RETURN_IF_ERROR(SetGeneration(definition, column));
+    return column;
+  }
   if (definition.is_auto_increment) {
     if (column.type.id > TypeId::kBigInt) {
       return MakeError(errors::kInvalidColumnSpecifier,

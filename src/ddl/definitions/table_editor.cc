@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
+#include "ddl/definitions/generated_columns.h"
 #include "ddl/names.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
@@ -60,7 +61,9 @@ Status ChooseIndexName(const sql::IndexDefinition& definition, const Table& tabl
     return MakeError(errors::kMultiplePrimaryKeys, "Multiple primary key defined");
   }
   if (definition.name.empty()) {
-    const std::string& base = table.columns[index.columns[0].position].name;
+    const Column& first_column = table.columns[index.columns[0].position];
+    const std::string base =
+        first_column.IsIndexExpression() ? "functional_index" : first_column.name;
     index.name = base;
     for (int suffix = 2;
          table.FindIndex(index.name) != nullptr || AreNamesEqual(index.name, kPrimaryIndexName);
@@ -83,12 +86,21 @@ Status AddIndex(const sql::IndexDefinition& definition, Table& table, ChangeBuil
                      kMaxIndexCount);
   }
   Index index{.id = builder.AllocateId(),
-              .is_unique = definition.kind != sql::IndexDefinition::Kind::kPlain,
+              .is_unique = definition.kind <= sql::IndexDefinition::Kind::kUnique,
               .is_global = definition.is_global && table.IsSharded(),
               .comment = definition.comment,
-              .is_declared_local = definition.is_local};
-  for (const sql::KeyPart& part : definition.parts) {
-    TL_ASSIGN_OR_RETURN(const uint32_t position, FindKeyColumn(table, part.column));
+              .is_declared_local = definition.is_local,
+              .is_fulltext = definition.kind == sql::IndexDefinition::Kind::kFulltext,
+              .is_invisible = definition.is_invisible};
+  if (index.is_fulltext && definition.is_global)
+    return MakeUnsupportedError("a GLOBAL full-text index");
+  for (sql::KeyPart part : definition.parts) {
+    TL_ASSIGN_OR_RETURN(const uint32_t position,
+                        part.expression != nullptr
+                            ? AddIndexExpression(*part.expression, definition.kind, table)
+                            : FindKeyColumn(table, part.column));
+    // As in MySQL, a full-text index has the whole text.
+    if (index.is_fulltext) part.prefix_length = 0;
     if (std::ranges::count(index.columns, position, &IndexColumn::position) != 0) {
       return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", part.column);
     }
@@ -317,7 +329,8 @@ void ChoosePrimaryIndex(Table& table, ChangeBuilder& builder) {
 void RemoveHiddenParts(Table& table) {
   std::erase_if(table.indexes, [](const Index& index) { return index.is_hidden; });
   std::vector<Column> columns = table.columns;
-  std::erase_if(columns, [](const Column& column) { return column.is_hidden; });
+  std::erase_if(columns,
+                [](const Column& column) { return column.is_hidden && !column.IsGenerated(); });
   ReplaceColumns(std::move(columns), table);
 }
 
@@ -369,6 +382,8 @@ bool IsKeyColumn(const Table& table, uint32_t position) {
 bool DependsOnWeights(const Table& table, uint32_t position) {
   const DependencyGraph graph(table);
   return graph.HasDependent(position, TableElement::Kind::kCheck) ||
+         std::ranges::any_of(graph.ListDependents(position, TableElement::Kind::kColumn),
+                             [&](size_t index) { return table.columns[index].IsGenerated(); }) ||
          (!table.columns[position].type.HasMembers() && graph.IsInKey(position));
 }
 

@@ -41,7 +41,8 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
       .name = name.name,
       .is_reference = statement.is_reference,
       .auto_increment_start = std::max<uint64_t>(statement.options.auto_increment.value_or(1), 1),
-      .comment = statement.options.comment.value_or("")};
+      .comment = statement.options.comment.value_or(""),
+      .is_temporary = statement.is_temporary};
   TL_ASSIGN_OR_RETURN(table.collation,
                       ResolveCollationName(statement.options.text, database.collation));
   const std::vector<sql::ColumnDefinition>& columns = statement.elements.columns;
@@ -198,7 +199,7 @@ Status PlanChange(const sql::CreateTable& statement, ChangeBuilder& builder) {
   TL_ASSIGN_OR_RETURN(const sql::TableName name, builder.Qualify(statement.table));
   builder.DescribeJob("CREATE TABLE", name);
   TL_ASSIGN_OR_RETURN(const catalog::Database* database, builder.GetDatabase(name.database));
-  if (builder.IsNameTaken(name)) {
+  if (!statement.is_temporary && builder.IsNameTaken(name)) {
     return builder.ReportProblem(MakeTableExistsError(name), statement.if_not_exists);
   }
   TL_ASSIGN_OR_RETURN(Table table, statement.like.has_value()

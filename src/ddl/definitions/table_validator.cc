@@ -4,8 +4,9 @@
 #include <iterator>
 #include <utility>
 
-#include "base/errors.h"
+#include "base/errors_adoption.h"
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/generated_columns.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/names.h"
 
@@ -66,6 +67,7 @@ class TableValidator {
 
   Status ValidateColumn(size_t position) const {
     const Column& column = table_.columns[position];
+    if (column.IsGenerated()) TL_RETURN_IF_ERROR(ValidateGeneratedColumn(table_, position, graph_));
     if (column.is_hidden) return OkStatus();
     if (table_.FindColumn(column.name) != position) {
       return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
@@ -81,6 +83,7 @@ class TableValidator {
                        "Incorrect table definition; there can be only one auto column and it must "
                        "be defined as a key");
     }
+    if (column.IsGenerated()) return OkStatus();
     TL_RETURN_IF_ERROR(ValidateDefault(column, table_));
     // An insertion evaluates the expression defaults by position, and then generates its number.
     for (const uint32_t input : graph_.GetColumns({Kind::kColumn, position})) {
@@ -90,6 +93,8 @@ class TableValidator {
                          "after it if that column has an expression as default value.",
                          column.name);
       }
+      if (table_.columns[input].IsGenerated())
+        return MakeUnsupportedError("a default that reads a generated column");
       if (table_.columns[input].sequence_id != 0) {
         return MakeError(
             errors::kDefaultReadsAutoIncrement,
@@ -100,9 +105,46 @@ class TableValidator {
     return OkStatus();
   }
 
+  // Without a primary key, MySQL takes the first unique key without NULL for one.
+  const catalog::Index* FindEffectivePrimaryKey() const {
+    const auto found = std::ranges::find_if(table_.indexes, [this](const catalog::Index& index) {
+      return index.is_unique && !index.is_hidden &&
+             std::ranges::none_of(index.columns, [this](const auto& part) {
+               return part.prefix_length != 0 || table_.columns[part.position].type.nullable;
+             });
+    });
+    return found == table_.indexes.end() ? nullptr : &*found;
+  }
+
+  Status ValidateFulltextIndex(const catalog::Index& index) const {
+    const Collation collation = table_.columns[index.columns[0].position].type.collation;
+    for (const catalog::IndexColumn& part : index.columns) {
+      const Column& column = table_.columns[part.position];
+      if (!IsText(column.type) || column.type.IsBinaryString() ||
+          column.type.collation != collation) {
+        return MakeError(errors::kInvalidFulltextColumn,
+                         "Column '{}' cannot be part of FULLTEXT index", column.name);
+      }
+      if (column.IsVirtual()) {
+        return MakeError(errors::kUnsupportedOnGeneratedColumn,
+                         "The virtual generated column '{}' cannot be part of a FULLTEXT index",
+                         column.name);
+      }
+      if (part.is_descending) {
+        return MakeError(errors::kIncorrectUsage,
+                         "Incorrect usage of fulltext index and explicit index order");
+      }
+    }
+    if (collation == GetCurrentVersion(collation)) return OkStatus();
+    return MakeUnsupportedError("a full-text index on a column with a legacy collation");
+  }
+
   Status ValidateIndex(size_t index_position) const {
     const catalog::Index& index = table_.indexes[index_position];
     if (index.is_hidden) return OkStatus();
+    if (index.is_fulltext) return ValidateFulltextIndex(index);
+    if (index.is_invisible && &index == FindEffectivePrimaryKey())
+      return MakeError(errors::kInvisiblePrimaryKey, "A primary key index cannot be invisible");
     uint64_t key_size = 0;
     for (const catalog::IndexColumn& part : index.columns) {
       const Column& column = table_.columns[part.position];

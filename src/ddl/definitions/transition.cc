@@ -134,6 +134,28 @@ Column& GetColumn(Table& table, catalog::ColumnId id) {
   return table.columns[*table.FindColumnById(id)];
 }
 
+// Rewrites an expression of `definition` for the column names of `merged`.
+StatusOr<std::string> TranslateExpression(const std::string& text, const Table& definition,
+                                          Table& merged) {
+  return RenameColumns(text, [&](const std::string& name) {
+    return GetColumn(merged, definition.columns[*definition.FindColumn(name)].id).name;
+  });
+}
+
+// Makes writers compute the generated columns of `definition` that `merged` has as hidden parts.
+Status MaintainGeneratedColumns(const Table& definition, Table& merged) {
+  for (const Column& column : definition.columns) {
+    if (!column.IsGenerated() || GetColumn(merged, column.id).IsGenerated()) continue;
+    TL_ASSIGN_OR_RETURN(const std::string value,
+                        TranslateExpression(*column.default_expression, definition, merged));
+    Column& hidden = GetColumn(merged, column.id);
+    // Without parentheses, a copy of a column would count as its conversion.
+    hidden.generation_expression = "(" + value + ")";
+    hidden.generation_mode = GenerationMode::kEveryWrite;
+  }
+  return OkStatus();
+}
+
 void AddObsoleteStorage(const Table& discarded, const Table& kept, TableChange& change) {
   const std::vector<catalog::StorageId> kept_ids = kept.GetStorageIds();
   for (const catalog::StorageId id : discarded.GetStorageIds()) {
@@ -191,19 +213,12 @@ class TransitionPlanner {
     TL_RETURN_IF_ERROR(AddViewRetirementStep());
     TL_RETURN_IF_ERROR(AddLockStep());
     AddRollbackSteps();
-    AddPublicationSteps();
+    TL_RETURN_IF_ERROR(AddPublicationSteps());
     PlanSortedIndexBuild(old_, builder_);
     return OkStatus();
   }
 
  private:
-  // Rewrites an expression of the new definition for the column names of `merged`.
-  StatusOr<std::string> TranslateExpression(const std::string& text, Table& merged) const {
-    return RenameColumns(text, [&](const std::string& name) {
-      return GetColumn(merged, new_.columns[*new_.FindColumn(name)].id).name;
-    });
-  }
-
   void MarkReplacedDefaults(Table& merged) const {
     const auto add_check = [&](std::string condition) {
       merged.checks.push_back({std::string(execution::kReplacedDefaultCheckName),
@@ -213,7 +228,7 @@ class TransitionPlanner {
       const auto source = transition_.converted_columns.find(column.id);
       const std::optional<uint32_t> position = old_.FindColumnById(
           source == transition_.converted_columns.end() ? column.id : source->second);
-      if (!position) continue;
+      if (!position || column.IsGenerated()) continue;
       const Column& old_column = old_.columns[*position];
       if (old_column.default_expression != column.default_expression)
         add_check(FormatNondefaultCondition(old_column));
@@ -222,20 +237,21 @@ class TransitionPlanner {
     }
   }
 
-  // Returns the new definition with its columns in the order in which writers and the job compute
-  // them. A conversion reads an old column, and a default any but the later computed ones.
-  Table SortForEvaluation() const {
-    std::vector<Column> columns = new_.columns;
-    std::ranges::stable_partition(columns, [this](const Column& column) {
-      return !transition_.computed_columns.contains(column.id);
+  // Returns `table` with its columns in the order in which writers and the job compute
+  // them. A conversion reads an old column, a default any but the later computed ones, and a
+  // generated column any but the later generated ones.
+  Table SortForEvaluation(Table table) const {
+    std::vector<Column> columns = table.columns;
+    std::ranges::stable_sort(columns, {}, [this](const Column& column) {
+      return std::pair(column.IsGenerated(),
+                       !column.IsGenerated() && transition_.computed_columns.contains(column.id));
     });
-    Table table = new_;
     ReplaceColumns(std::move(columns), table);
     return table;
   }
 
   StatusOr<Table> MergeNewParts(SchemaState index_state) const {
-    Table merged = MergeHiddenParts(old_, SortForEvaluation(), index_state);
+    Table merged = MergeHiddenParts(old_, SortForEvaluation(new_), index_state);
     merged.change_settings = settings_;
     MarkReplacedDefaults(merged);
     for (const auto& [new_id, old_id] : transition_.converted_columns) {
@@ -252,19 +268,21 @@ class TransitionPlanner {
     for (const catalog::ColumnId id : transition_.computed_columns) {
       const Column& column = new_.columns[*new_.FindColumnById(id)];
       Column& hidden = GetColumn(merged, id);
+      if (column.IsGenerated()) continue;
       hidden.sequence_id = column.sequence_id;
       if (column.sequence_id != 0) {
         if (!column.is_hidden) merged.auto_increment_start = new_.auto_increment_start;
         continue;
       }
       TL_ASSIGN_OR_RETURN(const std::string value,
-                          TranslateExpression(*column.default_expression, merged));
+                          TranslateExpression(*column.default_expression, new_, merged));
       hidden.generation_expression =
           fmt::format("coalesce({}, {})", sql::QuoteIdentifier(hidden.name), value);
       // During the rewrite, an update can move a row to a key that the rewrite has passed.
       if (index_state != SchemaState::kDeleteOnly)
         hidden.generation_mode = GenerationMode::kInsertion;
     }
+    TL_RETURN_IF_ERROR(MaintainGeneratedColumns(new_, merged));
     return merged;
   }
 
@@ -345,7 +363,8 @@ class TransitionPlanner {
     std::ranges::copy(revalidation_.key_conditions, std::back_inserter(conditions));
     for (const size_t index : revalidation_.check_indexes) {
       const catalog::CheckConstraint& check = new_.checks[index];
-      TL_ASSIGN_OR_RETURN(std::string expression, TranslateExpression(check.expression, merged));
+      TL_ASSIGN_OR_RETURN(std::string expression,
+                          TranslateExpression(check.expression, new_, merged));
       conditions.push_back(
           {check.name, std::move(expression),
            MakeError(errors::kCheckViolated, "Check constraint '{}' is violated.", check.name)});
@@ -545,9 +564,9 @@ class TransitionPlanner {
     }
   }
 
-  void AddPublicationSteps() {
+  Status AddPublicationSteps() {
     const auto merge_old_parts = [&](SchemaState state) {
-      Table merged = MergeDiscardedParts(new_, old_, state);
+      Table merged = MergeDiscardedParts(new_, SortForEvaluation(old_), state);
       for (const auto& [new_id, old_id] : transition_.converted_columns) {
         Column& column = GetColumn(merged, old_id);
         column.generation_expression = sql::QuoteIdentifier(GetColumn(merged, new_id).name);
@@ -558,6 +577,11 @@ class TransitionPlanner {
       return merged;
     };
     Table merged = merge_old_parts(SchemaState::kWriteOnly);
+    TL_RETURN_IF_ERROR(MaintainGeneratedColumns(old_, merged));
+    if (std::ranges::any_of(merged.columns, [](const Column& column) {
+          return column.generation_expression.has_value();
+        }))
+      merged.change_settings = settings_;
     RestrictToReadableValues(merged);
     merged.pending_cutover = GetCutover();
     Step* step = job_.add_steps();
@@ -590,6 +614,7 @@ class TransitionPlanner {
       step = job_.add_steps();
     }
     AddObsoleteStorage(old_, new_, AddDefinition(new_, *step));
+    return OkStatus();
   }
 
   const TableTransition& transition_;

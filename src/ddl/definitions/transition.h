@@ -39,7 +39,8 @@ struct TableTransition {
   catalog::Table new_table;
   // For each new column whose values are converted from an old column, the id of that column.
   std::map<catalog::ColumnId, catalog::ColumnId> converted_columns;
-  // The new columns whose defaults or sequence values are computed for each row.
+  // The new columns whose defaults, sequence values or generated values are computed for each row.
+  // A generated column that replaces an old column is in `converted_columns` too.
   std::set<catalog::ColumnId> computed_columns;
   std::optional<RowNumbering> numbering;
   std::vector<RowCondition> conditions;

@@ -37,7 +37,8 @@ std::set<TableId> FindLockedTables(const catalog::Catalog& catalog,
       if (followed_keys.insert(next.foreign_key).second) pending.push_back(next);
     }
     for (const catalog::ForeignKey& key : reference.child->foreign_keys) {
-      const catalog::TablePointer parent = catalog.FindTable(key.parent_database, key.parent_table);
+      const catalog::TablePointer parent =
+          catalog.FindPermanentTable(key.parent_database, key.parent_table);
       if (parent != nullptr && &key != reference.foreign_key) parent_ids.insert(parent->id);
     }
   }

@@ -102,25 +102,14 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
   TL_RETURN_IF_ERROR(status);
 
   const catalog::TablePointer current = catalog->FindTable(table->id);
-  const StatusOr<uint64_t> row_count = load(*catalog, load_id, [&](uint64_t loaded_count) {
+  const StatusOr<LoadSize> size = load(*catalog, load_id, [&](uint64_t loaded_count) {
     job.ReportProgress(loaded_count);
     return job.CheckRunning();
   });
-  status = row_count.status();
-  if (status.ok()) {
-    const size_t view_count = current->materialized_views.size();
-    status = BuildRuns(*current, load_id,
-                       *row_count * CountEntriesPerRow(job.resources(), *current, view_count), job);
-  }
-  TL_RETURN_IF_ERROR(
-      job.Finish(execution::ExplainDuplicateEntry(status, *current), row_count.value_or(0)));
+  status = size.ok() ? BuildRuns(*current, load_id, size->entry_count, job) : size.status();
+  TL_RETURN_IF_ERROR(job.Finish(execution::ExplainDuplicateEntry(status, *current),
+                                size.ok() ? size->row_count : 0));
   return true;
-}
-
-uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table,
-                            size_t view_count) {
-  return (std::ranges::count(table.indexes, false, &catalog::Index::has_duplicates) + view_count) *
-         (table.is_reference ? resources.data_client->GetPartitionCount() : 1);
 }
 
 Status StoreRuns(const Resources& resources, const catalog::Table& table,

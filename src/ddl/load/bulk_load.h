@@ -23,18 +23,18 @@ class ChangeBuilder;
 access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_table_error,
                         ChangeBuilder& builder);
 
-// Stores the runs of the load with StoreRuns(), and returns the number of rows. `catalog` has the
-// current version of the table.
-using RunLoader = absl::FunctionRef<StatusOr<uint64_t>(
+struct LoadSize {
+  uint64_t row_count = 0;
+  uint64_t entry_count = 0;  // In all indexes and partitions.
+};
+
+// Stores the runs of the load with StoreRuns(). `catalog` has the current version of the table.
+using RunLoader = absl::FunctionRef<StatusOr<LoadSize>(
     const catalog::Catalog& catalog, access::LoadId load_id, ProgressReporter report)>;
 
 // Returns false if `table` has changed, or errors::kNoMaster, without a call of `load`. Checks the
 // unique keys, but no foreign key. Near the end, the table's writers wait and then its readers.
 StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job);
-
-// Returns how many entries one row of `table` has in all indexes and partitions.
-uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table,
-                            size_t view_count = 0);
 
 // Stores the runs of a finished `builder`. It outlasts a failover, but not the loss of a pair.
 Status StoreRuns(const Resources& resources, const catalog::Table& table,

@@ -96,6 +96,10 @@ class TableRepair {
       for (const Index& index : std::span(table_.indexes).subspan(1)) {
         if (index.is_hidden != is_hidden || index.state != catalog::SchemaState::kPublic) continue;
         const IndexCodec codec(table_, index);
+        if (index.is_fulltext) {
+          TL_RETURN_IF_ERROR(RebuildFulltextIndex(codec));
+          continue;
+        }
         TL_RETURN_IF_ERROR(DeleteObsoleteEntries(codec));
         TL_RETURN_IF_ERROR(AddMissingEntries(codec));
       }
@@ -619,6 +623,25 @@ class TableRepair {
       counterparts.push_back(std::move(counterpart));
     }
     return counterparts;
+  }
+
+  Status RebuildFulltextIndex(const IndexCodec& codec) {
+    const auto delete_entries = [](const Entries& entries, RepairTransaction& transaction) {
+      for (const StoredEntry& entry : entries) transaction.DeleteEntry(entry);
+      return OkStatus();
+    };
+    TL_RETURN_IF_ERROR(VisitEntries(unrepaired_partitions_, codec.index().id, delete_entries));
+    const auto add_entries = [&](const Entries& rows, RepairTransaction& transaction) -> Status {
+      Row row;
+      for (const StoredEntry& source : rows) {
+        TL_RETURN_IF_ERROR(primary_.DecodeValue(source.value, &row));
+        StoredEntry entry{source.partition};
+        codec.EncodeValue(row, &entry.value);
+        codec.VisitKeys(row, &entry.key, [&] { transaction.PutEntry(entry); });
+      }
+      return OkStatus();
+    };
+    return VisitEntries(unrepaired_partitions_, primary_.index().id, add_entries);
   }
 
   Status DeleteObsoleteEntries(const IndexCodec& codec) {

@@ -85,6 +85,7 @@ class FragmentWriter {
         if (std::ranges::count(scanned_indexes_, index) == 0) scanned_indexes_.push_back(index);
       };
       add_index(scan->index);
+      for (const plan::FulltextSearch& search : scan->fulltext_searches) add_index(search.index);
       for (const plan::IndexUnion& alternative : scan->alternatives) {
         for (const plan::IndexSearch& search : alternative) add_index(search.index);
       }

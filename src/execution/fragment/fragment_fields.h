@@ -69,6 +69,14 @@ void Transfer(Archive& archive, plan::IndexSearch& search) {
 }
 
 template <typename Archive>
+void Transfer(Archive& archive, plan::FulltextSearch& search) {
+  archive.TransferNumber(search.index);
+  Transfer(archive, search.text);
+  archive.TransferBool(search.is_boolean);
+  TransferOptional(archive, search.finds_all_rows);
+}
+
+template <typename Archive>
 void Transfer(Archive& archive, plan::ColumnSlot& column) {
   archive.TransferNumber(column.column);
   archive.TransferSlot(column.slot);
@@ -103,6 +111,12 @@ void Transfer(Archive& archive, plan::Scan& scan) {
   archive.TransferBool(scan.stops_early);
   archive.TransferNumber(scan.distinct_part_count);
   const std::vector<catalog::Index>& indexes = scan.table->indexes;
+  Transfer(archive, scan.fulltext_searches);
+  if (!scan.fulltext_searches.empty()) archive.TransferBool(scan.counts_documents);
+  archive.Require(!indexes[scan.index].is_fulltext && (has_key_slot || !scan.counts_documents));
+  for (const plan::FulltextSearch& search : scan.fulltext_searches)
+    archive.Require(scan.index == 0 && search.index < indexes.size() &&
+                    indexes[search.index].is_fulltext);
   const auto require_key_parts = [&](uint32_t index, std::span<const plan::IndexRange> ranges,
                                      size_t part_count) {
     for (const plan::IndexRange& range : ranges)

@@ -145,7 +145,8 @@ LoadedProgramPointer LoadRunCopyProgram() { return std::make_shared<RunCopyProgr
 
 RunBuilder::RunBuilder(const catalog::Table& table, uint32_t partition_count,
                        const std::vector<bool>& is_included)
-    : primary_codec_(table, table.GetPrimaryIndex()),
+    : copy_count_(table.is_reference ? partition_count : 1),
+      primary_codec_(table, table.GetPrimaryIndex()),
       writers_(table.is_reference ? 1 : partition_count),
       runs_(writers_.size()) {
   if (is_included.empty()) view_logs_ = MakeViewLogEncoders(table);
@@ -159,11 +160,16 @@ void RunBuilder::AddRow(RowView row) {
   const auto partition_count = static_cast<uint32_t>(writers_.size());
   const PartitionId row_partition = primary_codec_.GetPartition(row, partition_count);
   for (const IndexCodec& codec : codecs_) {
-    codec.EncodeKey(row, &key_);
     codec.EncodeValue(row, &value_);
-    writers_[codec.index().is_global ? codec.GetPartition(row, partition_count) : row_partition]
-        .AddEntry(key_, value_);
+    access::RunWriter& writer =
+        writers_[codec.index().is_global ? codec.GetPartition(row, partition_count)
+                                         : row_partition];
+    codec.VisitKeys(row, &key_, [&] {
+      writer.AddEntry(key_, value_);
+      ++entry_count_;
+    });
   }
+  entry_count_ += view_logs_.size();
   if (view_logs_.empty()) return;
   std::string row_key;
   primary_codec_.EncodeKey(row, &row_key);

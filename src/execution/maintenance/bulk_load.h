@@ -48,7 +48,12 @@ class RunBuilder {
     return runs_[runs_.size() == 1 ? 0 : partition];
   }
 
+  // The number of entries in the runs of all partitions.
+  uint64_t GetEntryCount() const { return entry_count_ * copy_count_; }
+
  private:
+  const uint32_t copy_count_;  // Of each entry.
+  uint64_t entry_count_ = 0;
   IndexCodec primary_codec_;
   std::vector<IndexCodec> codecs_;
   std::vector<ViewLogEncoder> view_logs_;

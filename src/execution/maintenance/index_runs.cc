@@ -170,7 +170,8 @@ class IndexRunProgram : public access::LoadedProgram {
     Extract extract;
     Row row(table_->columns.size());
     std::string entries;
-    std::string bytes;
+    std::string key;
+    std::string value;
     for (size_t scanned_size = 0; cursor->Next(); scanned_size += cursor->value().size()) {
       if (extract.rows.size() >= kExtractSize || scanned_size >= kMaxScannedSize) {
         extract.next_key = cursor->key();
@@ -180,12 +181,15 @@ class IndexRunProgram : public access::LoadedProgram {
       entries.clear();
       ByteWriter entry_writer(&entries);
       for (const IndexCodec& codec : codecs_) {
-        entry_writer.WriteVarint(codec.index().is_global ? codec.GetPartition(row, partition_count)
-                                                         : partition.GetPartitionId());
-        codec.EncodeKey(row, &bytes);
-        entry_writer.WriteString(bytes);
-        codec.EncodeValue(row, &bytes);
-        entry_writer.WriteString(bytes);
+        const PartitionId target = codec.index().is_global
+                                       ? codec.GetPartition(row, partition_count)
+                                       : partition.GetPartitionId();
+        codec.EncodeValue(row, &value);
+        codec.VisitKeys(row, &key, [&] {
+          entry_writer.WriteVarint(target);
+          entry_writer.WriteString(key);
+          entry_writer.WriteString(value);
+        });
       }
       ByteWriter row_writer(&extract.rows);
       row_writer.WriteString(cursor->key());

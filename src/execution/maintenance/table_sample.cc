@@ -62,7 +62,7 @@ class PartitionSampler {
     sample_.columns.resize(table.columns.size());
     for (const catalog::Index& index : table.indexes) {
       for (const catalog::IndexColumn& part : index.columns) {
-        if (part.prefix_length == 0) sampled_positions_.insert(part.position);
+        if (part.prefix_length == 0 && !index.is_fulltext) sampled_positions_.insert(part.position);
       }
     }
     for (uint32_t position = 0;
@@ -199,10 +199,11 @@ class PartitionSampler {
       }
       sample_.index_sizes[0] += weight * static_cast<double>(key.size() + value.size());
       for (size_t position = 1; position < codecs.size(); ++position) {
-        codecs[position].EncodeKey(row, &entry_key);
         codecs[position].EncodeValue(row, &value);
-        sample_.index_sizes[position] +=
-            weight * static_cast<double>(entry_key.size() + value.size());
+        codecs[position].VisitKeys(row, &entry_key, [&] {
+          sample_.index_sizes[position] +=
+              sample_.weights.back() * static_cast<double>(entry_key.size() + value.size());
+        });
       }
     }
     return OkStatus();
@@ -216,7 +217,8 @@ class PartitionSampler {
     for (const catalog::Index& index : table_.indexes) {
       const catalog::IndexColumn& first = index.columns[0];
       if (index.is_global || index.state != catalog::SchemaState::kPublic ||
-          first.prefix_length != 0 || is_counted[first.position] || row[first.position].is_null())
+          index.CountWholeParts() == 0 || is_counted[first.position] ||
+          row[first.position].is_null())
         continue;
       is_counted[first.position] = true;
       const IndexCodec codec(table_, index);

@@ -11,6 +11,7 @@
 #include "execution/operator_builder.h"
 #include "execution/operators/alternative_indexes.h"
 #include "execution/operators/foldable_expression.h"
+#include "execution/operators/fulltext_search.h"
 #include "execution/operators/key_intervals.h"
 #include "execution/row_buffer.h"
 #include "execution/table_codec.h"
@@ -176,6 +177,13 @@ class ScanOperator : public Operator {
       };
       return IsForward() ? read_keys(keys.begin(), keys.end())
                          : read_keys(keys.rbegin(), keys.rend());
+    }
+
+    Status ReadFulltextRows() {
+      TL_ASSIGN_OR_RETURN(auto keys, FindFulltextRows(node_, scan_.locks_ranges_, frame_, charge_));
+      if (!IsForward()) std::ranges::reverse(keys);
+      for (const std::string& key : keys) TL_RETURN_IF_ERROR(ReadPoint(key));
+      return OkStatus();
     }
 
     // Whether ReadRange() has finished the scan through an alternative.
@@ -500,6 +508,10 @@ class ScanOperator : public Operator {
   Status ReadRows(Frame& frame, RowConsumer consume, const BatchConsumer* consume_batch) const {
     Reader reader(*this, frame, consume, consume_batch);
     if (node_.previous_key || node_.last_key) TL_RETURN_IF_ERROR(reader.EvaluateBounds());
+    if (!node_.fulltext_searches.empty()) {
+      TL_ASSIGN_OR_RETURN(const bool is_usable, CanUseFulltextIndexes(node_, frame));
+      if (is_usable) return reader.ReadFulltextRows();
+    }
     // An alternative would need the patch of its own index.
     if (alternatives_ && frame.index_patches().empty()) return ReadWithAlternatives(reader, frame);
     return VisitIntervals(frame, reader);
@@ -607,6 +619,7 @@ class ScanOperator : public Operator {
 }  // namespace
 
 OperatorPointer MakeOperator(const plan::Scan& node, OperatorBuilder& builder) {
+  if (node.counts_documents) return MakeDocumentCounter(node);
   return std::make_unique<ScanOperator>(node, builder);
 }
 

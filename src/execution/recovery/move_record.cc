@@ -115,7 +115,7 @@ std::pair<PartitionId, std::string> ParseMoveRecordKey(std::string_view record_k
 Status PrepareMoves(std::span<const IndexCodec> codecs, RowView old_row, RowView new_row,
                     bool is_replacement, EntryWriter& entries, std::vector<RowMove>* moves) {
   for (const IndexCodec& codec : codecs) {
-    if (!codec.StoresRows() || codec.table().is_reference) continue;
+    if (!codec.StoresRows() || codec.table().is_reference || codec.table().is_temporary) continue;
     TL_ASSIGN_OR_RETURN(const std::optional<RowMove::Address> source,
                         FindSource(codec, old_row, entries));
     const bool has_target =

@@ -149,6 +149,11 @@ void SequenceCache::DiscardBlock(Sequence sequence) {
   block.was_discarded = true;
 }
 
+void SequenceCache::RemoveSequence(catalog::StorageId id) {
+  const std::lock_guard lock(mutex_);
+  blocks_.erase(id);
+}
+
 void SequenceCache::DiscardAllBlocks() {
   const std::lock_guard lock(mutex_);
   for (auto& [id, block] : blocks_) {

@@ -57,6 +57,8 @@ class SequenceCache {
   void DiscardBlock(Sequence sequence);
   // Also forgets what the allocators know, because FORCE has taken some of them back.
   void DiscardAllBlocks();
+  // Forgets the sequence `id`, which no statement may be using.
+  void RemoveSequence(catalog::StorageId id);
 
  private:
   struct Block {

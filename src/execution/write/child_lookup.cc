@@ -39,7 +39,8 @@ uint32_t ChooseIndex(const catalog::Table& child, const catalog::ForeignKey& key
   int best_score = -1;
   for (uint32_t i = 0; i < child.indexes.size(); ++i) {
     const catalog::Index& index = child.indexes[i];
-    if (index.state != catalog::SchemaState::kPublic || index.columns.size() < key.columns.size() ||
+    if (index.state != catalog::SchemaState::kPublic || index.is_fulltext ||
+        index.columns.size() < key.columns.size() ||
         !AreAllInKey(key, std::span(index.columns).first(key.columns.size()))) {
       continue;
     }

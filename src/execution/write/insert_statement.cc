@@ -121,6 +121,8 @@ class InsertBody : public StatementBody {
     for (const plan::Assignment& assignment : node.target.generated_columns) {
       is_generated_column_[assignment.column] = true;
     }
+    for (const plan::Assignment& assignment : node.generated_values)
+      is_generated_column_[assignment.column] = true;
     defers_completion_ =
         !node.target.generated_columns.empty() ||
         std::ranges::any_of(node.target.table->checks, [](const catalog::CheckConstraint& check) {
@@ -268,6 +270,8 @@ class InsertBody : public StatementBody {
       }
       if (value.is_null()) TL_RETURN_IF_ERROR(AssignNull(column, target, frame, &value));
     }
+    if (!node_.generated_values.empty())
+      TL_RETURN_IF_ERROR(writer.Assign(node_.generated_values, row_number));
     for (const plan::Insert::RowVariable& variable : node_.row_variables)
       frame[variable.slot] = frame.evaluation().session->GetUserVariable(variable.name);
     if (!source_slots_.empty()) TL_RETURN_IF_ERROR(rows.source_rows.SaveRow());

@@ -391,6 +391,11 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
     }
     // The statement is not at fault for a child that violates a new check, so it can be retried.
     if (child.change_rules && !changed_row.empty()) {
+      for (const auto& [position, value] : child.change_rules->automatic_assignments) {
+        const catalog::Column& column = child.writer.table().columns[position];
+        TL_RETURN_IF_ERROR(value->EvaluateForColumn(changed_row, column.type, {column.name},
+                                                    frame_.evaluation(), &changed_row[position]));
+      }
       TL_RETURN_IF_ERROR(ApplySchemaChange(*child.change_rules, /*is_insertion=*/false,
                                            /*is_retryable=*/true, /*row_number=*/1,
                                            frame_.evaluation(), changed_row));

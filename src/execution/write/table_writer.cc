@@ -21,8 +21,31 @@ bool AreColumnsEqual(std::span<const catalog::IndexColumn> columns, RowView left
   });
 }
 
+// Replaces the entries `old_keys` of a full-text index by `new_keys`. Both are sorted, and in the
+// partition of `row`.
+Status ReplaceWords(const IndexCodec& codec, RowView row, std::span<const std::string> old_keys,
+                    std::span<const std::string> new_keys, EntryWriter& entries) {
+  const PartitionId partition = entries.Locate(codec, row);
+  for (const std::string& key : old_keys) {
+    if (std::ranges::binary_search(new_keys, key)) continue;
+    TL_RETURN_IF_ERROR(entries.Apply(partition, {Kind::kDelete, key}, {}));
+  }
+  std::string value;
+  codec.EncodeValue(row, &value);
+  for (const std::string& key : new_keys) {
+    if (std::ranges::binary_search(old_keys, key)) continue;
+    TL_RETURN_IF_ERROR(entries.Apply(partition, {Kind::kPut, key, value}, {}));
+  }
+  return OkStatus();
+}
+
 Status ApplyToEntry(Kind kind, const IndexCodec& codec, RowView row, EntryWriter& entries,
                     const Constraint& constraint = {}) {
+  if (codec.index().is_fulltext) {
+    const std::vector<std::string> keys = codec.EncodeFulltextKeys(row);
+    return kind == Kind::kDelete ? ReplaceWords(codec, row, keys, {}, entries)
+                                 : ReplaceWords(codec, row, {}, keys, entries);
+  }
   codec.EncodeKey(row, &entries.key_buffer());
   entries.value_buffer().clear();
   if (kind != Kind::kDelete) {
@@ -118,6 +141,12 @@ Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& ent
       const bool may_lack_entry =
           is_relocated && codec.index().shadow && codec.index().state == SchemaState::kWriteOnly;
       if (!may_lack_entry && AreColumnsEqual(codec.stored_columns(), old_row, new_row)) continue;
+      if (codec.index().is_fulltext && codec.index().state == SchemaState::kPublic &&
+          !is_relocated) {
+        TL_RETURN_IF_ERROR(ReplaceWords(codec, new_row, codec.EncodeFulltextKeys(old_row),
+                                        codec.EncodeFulltextKeys(new_row), entries));
+        continue;
+      }
     } else if (!is_relocated) {
       TL_RETURN_IF_ERROR(ApplyToEntry(Kind::kPut, codec, new_row, entries));
       continue;

@@ -52,8 +52,10 @@ class TargetWriter {
         rows_(frame, entries),
         counts_(counts) {}
 
-  // Computes the generated columns of the row in the slots, and tests the CHECK constraints.
-  // Returns false if the row is ignored.
+  // Applies `assignments` in order to the row in the slots.
+  Status Assign(std::span<const plan::Assignment> assignments, uint64_t row_number);
+  // Computes the columns of a running schema change for the row in the slots, and tests the CHECK
+  // constraints. Returns false if the row is ignored.
   StatusOr<bool> CompleteRow(uint64_t row_number, bool is_insertion = true);
 
   // Copy a row from and to the slots.
@@ -76,7 +78,6 @@ class TargetWriter {
   void TrackCascades(RelocatedRows* rows) { rows_.set_relocated_rows(rows); }
 
  private:
-  Status Assign(std::span<const plan::Assignment> assignments, uint64_t row_number);
   // Returns false if IGNORE skips the row.
   StatusOr<bool> TestChecks(std::span<const plan::Check> checks);
   bool IsRowInSlots(RowView row);

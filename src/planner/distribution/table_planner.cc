@@ -6,6 +6,7 @@
 #include "optimizer/join_order/row_estimates.h"
 #include "optimizer/rewrite/ambiguous_keys.h"
 #include "planner/distribution/expression_planner.h"
+#include "planner/distribution/fulltext_access.h"
 #include "planner/distribution/stream_operations.h"
 
 namespace twinleaf::planner {
@@ -65,6 +66,7 @@ std::vector<plan::ColumnSlot> ListColumns(const Source& source, const SlotSet& s
 
 StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList conjuncts,
                                          const optimizer::OrderRequest& order) {
+  if (source.counted_search) return PlanDocumentCounts(source, expressions_);
   TL_ASSIGN_OR_RETURN(conjuncts, optimizer::ExpandAmbiguousKeys(
                                      source, conjuncts, statement_,
                                      has_repeated_times_ ? nullptr : &assumed_local_times_));
@@ -92,6 +94,7 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
   }
   optimizer::AccessPath path = optimizer::ChooseAccessPath(source, filters, scan_order, estimator);
   has_index_choice_ |= path.has_competitor && !lock;
+  auto fulltext_searches = ChooseFulltextSearches(source, filters, path);
   stream.route = std::move(path.route);
   stream.is_ordered = path.is_ordered;
   if (path.is_ordered) stream.ordered_direction = path.direction;
@@ -112,6 +115,7 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
   scan.stops_early = order.has_limit && (order.keys.empty() || path.is_ordered);
   scan.key_slot = source.key_slot;
   scan.last_key = source.last_key;
+  scan.fulltext_searches = std::move(fulltext_searches);
   if (source.table->indexes[path.index].is_global) {
     SlotSet entry_slots = GetLocatorSlots(source);
     if (stream.route.keys.empty()) {

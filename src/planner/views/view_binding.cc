@@ -150,6 +150,7 @@ StatusOr<plan::ViewDefinition> BindMaterializedView(const catalog::TablePointer&
                       binder.queries().BindQuery(*syntax, nullptr));
   if (!query->is_grouped)
     return MakeUnsupportedViewError("a query without GROUP BY or an aggregate");
+  if (!binder.state().relevances.empty()) return MakeUnsupportedViewError("MATCH");
   const Source& source = *query->from.sources[0];
   TL_RETURN_IF_ERROR(DefinitionBuilder(definition, source).AddQuery(*query));
   if (!MatchView(definition, *query, query->from, source)) {

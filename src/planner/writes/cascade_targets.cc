@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "logical/slots.h"
 #include "planner/planner.h"
 #include "sql/parser.h"
 
@@ -16,8 +17,17 @@ StatusOr<plan::WriteTarget> BindChangeRules(const catalog::TablePointer& table) 
     return BindTableExpression(*node, *table);
   };
   plan::WriteTarget target{.table = table};
+  logical::SlotSet changed_slots;
+  for (const catalog::ForeignKey& key : table->foreign_keys)
+    changed_slots.insert(key.columns.begin(), key.columns.end());
   for (uint32_t position = 0; position < table->columns.size(); ++position) {
     target.row.push_back(position);
+    if (const catalog::Column& column = table->columns[position]; column.IsGenerated()) {
+      TL_ASSIGN_OR_RETURN(plan::Expression value, bind(*column.default_expression));
+      if (!logical::ReadsAny(value, changed_slots)) continue;
+      changed_slots.insert(position);
+      target.automatic_assignments.push_back({position, std::move(value)});
+    }
     const std::optional<std::string>& text = table->columns[position].generation_expression;
     if (!text) continue;
     TL_ASSIGN_OR_RETURN(plan::Expression value, bind(*text));
@@ -40,7 +50,9 @@ Status BindDescendants(const catalog::Catalog& catalog, plan::WriteTarget& targe
       if (!visited_ids.insert(child->id).second) continue;
       pending.push_back(child.get());
       TL_ASSIGN_OR_RETURN(plan::WriteTarget rules, BindChangeRules(child));
-      if (rules.generated_columns.empty() && rules.checks.empty()) continue;
+      if (rules.automatic_assignments.empty() && rules.generated_columns.empty() &&
+          rules.checks.empty())
+        continue;
       target.cascade_targets.push_back(std::move(rules));
     }
   }

@@ -216,6 +216,9 @@ StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
 
 Status StatementPlanner::CompleteRow(InsertTarget& target, ExpressionList& values) {
   const catalog::Table& table = *target.source->table;
+  for (uint32_t position = 0; position < values.size(); ++position) {
+    if (values[position] != nullptr) TL_RETURN_IF_ERROR(binder::CheckAssignable(table, position));
+  }
   // An expression default can read a later column that has a literal default.
   for (const bool is_expression : {false, true}) {
     for (uint32_t position = 0; position < values.size(); ++position) {
@@ -342,6 +345,8 @@ StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target
     insert.proposed_row.push_back(logical_.slots.Add(type, "new." + column.name));
   }
   TL_RETURN_IF_ERROR(writes_.BindRowRules(*target.source, insert.target));
+  TL_ASSIGN_OR_RETURN(insert.generated_values,
+                      writes_.BindGeneratedValues(*target.source, target.source->slots));
   return &insert;
 }
 
@@ -472,7 +477,9 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
   for (size_t i = 0; i < file->columns.size(); ++i) {
     const Expression& field = fields.columns.qualified[i].value;
     if (load.fields.empty() || load.fields[i]->kind == sql::Expression::Kind::kColumn) {
-      values[*position++] = field;
+      // As in MySQL, the field of a generated column is skipped.
+      if (!table.columns[*position].IsGenerated()) values[*position] = field;
+      ++position;
     } else {
       binder_.variables().SubstituteUserVariable(load.fields[i]->name, field);
     }

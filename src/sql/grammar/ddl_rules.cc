@@ -12,9 +12,13 @@ namespace {
 using IndexKind = IndexDefinition::Kind;
 
 KeyPart ReadKeyPart(TokenStream& tokens) {
-  if (tokens.Is("(")) tokens.FailUnsupported("an index on an expression");
-  KeyPart part{tokens.ReadIdentifier()};
-  if (tokens.Accept("(")) {
+  KeyPart part;
+  if (tokens.Is("(")) {
+    part.expression = ReadParenthesized(tokens, ReadExpression);
+  } else {
+    part.column = tokens.ReadIdentifier();
+  }
+  if (part.expression == nullptr && tokens.Accept("(")) {
     part.prefix_length =
         std::min<uint64_t>(tokens.ReadInteger(), std::numeric_limits<uint32_t>::max());
     tokens.Expect(")");
@@ -32,8 +36,11 @@ void ReadIndexOptions(TokenStream& tokens, IndexDefinition& index) {
       index.is_local = true;
     } else if (tokens.Accept("COMMENT")) {
       index.comment = tokens.ReadString();
-    } else if (!tokens.AcceptAny({"USING BTREE", "USING HASH", "VISIBLE"})) {
-      tokens.RefuseAny({"INVISIBLE"}, "an index that is ");
+    } else if (tokens.IsAny({"VISIBLE", "INVISIBLE"})) {
+      index.is_invisible = tokens.Is("INVISIBLE");
+      tokens.Advance();
+    } else if (!tokens.AcceptAny({"USING BTREE", "USING HASH"})) {
+      tokens.RefuseAny({"WITH PARSER"}, "a full-text index ");
       return;
     }
   }
@@ -48,7 +55,8 @@ void ReadIndexParts(TokenStream& tokens, IndexDefinition& index) {
 
 // Reads [GLOBAL | LOCAL] [UNIQUE] [GLOBAL | LOCAL].
 IndexDefinition ReadIndexKind(TokenStream& tokens) {
-  tokens.RefuseAny({"FULLTEXT", "SPATIAL"}, "the index type ");
+  tokens.RefuseAny({"SPATIAL"}, "the index type ");
+  if (tokens.Accept("FULLTEXT")) return {.kind = IndexKind::kFulltext};
   IndexDefinition index{.is_global = tokens.Accept("GLOBAL")};
   index.is_local = tokens.Accept("LOCAL");
   if (tokens.Accept("UNIQUE")) index.kind = IndexKind::kUnique;
@@ -138,13 +146,16 @@ void ReadDefault(TokenStream& tokens, ColumnDefinition& column) {
 
 // Returns false if no attribute is next.
 bool AcceptColumnAttribute(TokenStream& tokens, ColumnDefinition& column, TableElements& elements) {
-  tokens.RefuseAny({"GENERATED ALWAYS", "AS", "INVISIBLE", "SRID"}, "a column with ");
+  tokens.RefuseAny({"INVISIBLE", "SRID"}, "a column with ");
   if (tokens.Accept("NOT NULL")) {
     column.is_nullable = false;
   } else if (tokens.Accept("NULL")) {
     column.is_nullable = true;
   } else if (tokens.Accept("DEFAULT")) {
     ReadDefault(tokens, column);
+  } else if (column.generation == nullptr && tokens.AcceptAny({"GENERATED ALWAYS AS", "AS"})) {
+    column.generation = ReadParenthesized(tokens, ReadExpression);
+    column.is_stored = !tokens.Accept("VIRTUAL") && tokens.Accept("STORED");
   } else if (tokens.Accept("ON UPDATE")) {
     column.on_update = ReadPrimary(tokens);
     if (column.on_update->kind != Expression::Kind::kFunction || column.on_update->name != "now") {
@@ -334,7 +345,7 @@ CreateView ReadView(TokenStream& tokens, CreateView create) {
   tokens.Accept("SQL SECURITY DEFINER");
   tokens.RefuseAny({"SQL SECURITY INVOKER"});
   tokens.RefuseAny({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "ROLE", "TABLESPACE", "SERVER",
-                    "TEMPORARY TABLE", "RESOURCE GROUP", "INSTANCE"},
+                    "RESOURCE GROUP", "INSTANCE"},
                    create.must_exist ? "ALTER " : "CREATE ");
   create.is_materialized = tokens.Accept("MATERIALIZED");
   if (create.is_materialized && create.or_replace)
@@ -356,6 +367,11 @@ DdlStatement ReadCreate(TokenStream& tokens) {
   }
   if (tokens.Accept("TABLE")) return {ReadCreateTable(tokens, false)};
   if (tokens.Accept("REFERENCE TABLE")) return {ReadCreateTable(tokens, true)};
+  if (tokens.Accept("TEMPORARY TABLE")) {
+    CreateTable create = ReadCreateTable(tokens, false);
+    create.is_temporary = true;
+    return {std::move(create)};
+  }
   if (tokens.Accept("UNSHARDED TABLE")) {
     CreateTable create = ReadCreateTable(tokens, false);
     if (create.like) tokens.FailUnsupported("CREATE UNSHARDED TABLE ... LIKE");
@@ -427,9 +443,8 @@ void ReadRenameAction(TokenStream& tokens, AlterTable& alter) {
 }
 
 void ReadAlterClause(TokenStream& tokens, AlterTable& alter) {
-  tokens.RefuseAny(
-      {"ORDER BY", "ALTER INDEX", "ALTER CHECK", "ALTER CONSTRAINT", "DISCARD", "IMPORT"},
-      "ALTER TABLE ... ");
+  tokens.RefuseAny({"ORDER BY", "ALTER CHECK", "ALTER CONSTRAINT", "DISCARD", "IMPORT"},
+                   "ALTER TABLE ... ");
   if (tokens.Accept("ADD")) {
     ReadAddition(tokens, alter);
   } else if (tokens.Accept("DROP")) {
@@ -438,6 +453,13 @@ void ReadAlterClause(TokenStream& tokens, AlterTable& alter) {
     ReadColumnAction(tokens, {AlterAction::Kind::kChangeColumn}, alter);
   } else if (tokens.AcceptAny({"CHANGE COLUMN", "CHANGE"})) {
     ReadColumnAction(tokens, {AlterAction::Kind::kChangeColumn, tokens.ReadIdentifier()}, alter);
+  } else if (tokens.Accept("ALTER INDEX")) {
+    AlterAction action{AlterAction::Kind::kHideIndex, tokens.ReadIdentifier()};
+    if (!tokens.Accept("INVISIBLE")) {
+      tokens.Expect("VISIBLE");
+      action.kind = AlterAction::Kind::kShowIndex;
+    }
+    alter.actions.push_back(std::move(action));
   } else if (tokens.AcceptAny({"ALTER COLUMN", "ALTER"})) {
     AlterAction action{AlterAction::Kind::kSetDefault, tokens.ReadIdentifier()};
     if (!tokens.Accept("DROP DEFAULT")) {
@@ -485,11 +507,11 @@ DdlStatement ReadDrop(TokenStream& tokens) {
     }
     return {std::move(alter)};
   }
-  tokens.RefuseAny({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "ROLE", "TABLESPACE", "SERVER",
-                    "TEMPORARY TABLE"},
+  tokens.RefuseAny({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "ROLE", "TABLESPACE", "SERVER"},
                    "DROP ");
   DropTables drop{.is_materialized = tokens.Accept("MATERIALIZED VIEW")};
   drop.is_view = drop.is_materialized || tokens.Accept("VIEW");
+  drop.is_temporary = !drop.is_view && tokens.Accept("TEMPORARY");
   if (!drop.is_view && !tokens.Accept("TABLES")) tokens.Expect("TABLE");
   drop.if_exists = tokens.Accept("IF EXISTS");
   drop.tables = ReadList(tokens, ReadTableName);

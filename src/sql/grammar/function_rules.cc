@@ -147,10 +147,28 @@ void ReadOver(TokenStream& tokens, Expression& node) {
                      : WindowSpecification{.base_name = tokens.ReadIdentifier()});
 }
 
+// Starts after MATCH.
+ExpressionPointer ReadMatch(TokenStream& tokens) {
+  Expression node{.kind = Expression::Kind::kFunction, .name = "match"};
+  const bool is_parenthesized = tokens.Accept("(");
+  node.arguments = ReadList(tokens, ReadColumn);
+  if (is_parenthesized) tokens.Expect(")");
+  tokens.Expect("AGAINST (");
+  node.arguments.push_back(ReadOperand(tokens, Precedence::kBitOr));
+  if (tokens.Accept("IN BOOLEAN MODE")) {
+    node.text = "boolean";
+  } else {
+    tokens.Accept("IN NATURAL LANGUAGE MODE");
+    tokens.RefuseAny({"WITH QUERY EXPANSION"}, "full-text search ");
+  }
+  tokens.Expect(")");
+  return FinishNode(tokens, std::move(node));
+}
+
 }  // namespace
 
 ExpressionPointer AcceptFunctionCall(TokenStream& tokens) {
-  tokens.RefuseAny({"MATCH"}, "full-text search with ");
+  if (tokens.Accept("MATCH")) return ReadMatch(tokens);
   Expression node{.kind = Expression::Kind::kFunction, .name = AcceptKeywordFunction(tokens)};
   if (node.name.empty()) {
     if (!tokens.Is("(", 1) || !IsFunctionName(tokens)) return nullptr;

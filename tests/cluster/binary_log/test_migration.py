@@ -16,7 +16,11 @@ from tests.cluster.binary_log.replica import (
     run_gtid_server,
     wait_for_replica,
 )
-from tests.cluster.binary_log.test_mysql_replica import VALUES_BY_TYPE, create_table_of_all_types
+from tests.cluster.binary_log.test_mysql_replica import (
+    DERIVED_VALUE_CHANGES,
+    VALUES_BY_TYPE,
+    create_table_of_all_types,
+)
 from tests.cluster.harness import HOST, query, run_program, wait_until
 from tests.conftest import FIRST_PORT
 
@@ -166,6 +170,13 @@ def test_ignored_truncation_stops_the_channel(source, connection):
     query(source, "TRUNCATE t")
     with pytest.raises(AssertionError, match="TRUNCATE"):
         wait_for_replica(connection, source)
+
+
+def test_generated_columns_and_fulltext_indexes(source, connection, database):
+    for statement in DERIVED_VALUE_CHANGES.strip().splitlines():
+        query(source, statement)
+        wait_for_replica(connection, source)
+        assert_equal_rows(source, connection, database)
 
 
 def test_checksums_equal_those_of_mysql(source, connection):

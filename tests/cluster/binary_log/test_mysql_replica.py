@@ -55,6 +55,20 @@ VALUES_BY_TYPE = {
         "JSON_ARRAY(-12.50, DATE '2020-01-02', TIME '-01:02:03', TIMESTAMP '2020-01-02 03:04:05')",
     ],
 }
+DERIVED_VALUE_CHANGES = """
+CREATE TABLE g (a INT, v INT AS (a + 1), t TEXT, s CHAR(9) AS (UPPER(t)) STORED, FULLTEXT (t))
+INSERT INTO g (a, t) VALUES (1, 'oak'), (2, 'elm'), (3, NULL)
+UPDATE g SET a = a + 1 WHERE MATCH (t) AGAINST ('oak')
+ALTER TABLE g ADD KEY e ((a * 2)), ADD KEY (s) INVISIBLE
+ALTER TABLE g MODIFY s CHAR(9) AS (CONCAT(t, '!')) STORED
+ALTER TABLE g ADD w INT AS (v * 2), MODIFY a DECIMAL(9)
+CREATE TEMPORARY TABLE scratch SELECT a FROM g
+INSERT INTO g (a) SELECT DISTINCT a + 10 FROM scratch
+DROP TEMPORARY TABLE scratch
+DELETE FROM g WHERE t = 'elm'
+ALTER TABLE g ADD PRIMARY KEY (a), DROP KEY e, ALTER INDEX s VISIBLE
+UPDATE g SET t = 'pine'
+"""
 SCHEMA_CHANGES = """
 CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, b VARCHAR(9), GLOBAL KEY (b), SHARD KEY (id))
 INSERT INTO t VALUES (1, 10, 'x'), (2, 20, 'y'), (3, 30, NULL)
@@ -117,6 +131,12 @@ def create_table_of_all_types(connection):
             values[index] if index < len(values) else "NULL" for values in VALUES_BY_TYPE.values()
         )
         query(connection, f"INSERT IGNORE INTO t VALUES ({index}, {', '.join(row)})")
+
+
+def test_generated_columns_fulltext_indexes_and_temporary_tables(connection, compare_replica):
+    for statement in DERIVED_VALUE_CHANGES.strip().splitlines():
+        query(connection, statement)
+        compare_replica()
 
 
 def test_all_types(connection, compare_replica):

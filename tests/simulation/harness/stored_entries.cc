@@ -45,11 +45,14 @@ Status CheckIndex(const catalog::Table& table, const catalog::Index& index,
   std::vector<StoredEntries> expected(partitions.size());
   for (const Row& row : rows) {
     std::string key;
-    codec.EncodeKey(row, &key);
     StoredEntries& entries = expected[codec.GetPartition(row, partitions.size())];
-    if (entries.contains(key))
+    bool is_duplicate = false;
+    codec.VisitKeys(row, &key, [&] {
+      is_duplicate |= entries.contains(key);
+      codec.EncodeValue(row, &entries[key]);
+    });
+    if (is_duplicate)
       return MakeError(errors::kCorruption, "{}: {}", name, codec.FormatDuplicateMessage(row));
-    codec.EncodeValue(row, &entries[key]);
   }
   for (PartitionId id = 0; id < partitions.size(); ++id) {
     const StoredEntries& entries = expected[table.is_reference ? 0 : id];

@@ -52,6 +52,7 @@ class TestClient final : private io::StreamHandler {
   // The rows of the last answer, if it was a complete result set.
   const std::optional<std::vector<TextRow>>& rows() const { return rows_; }
 
+  bool HasInput() const { return input_offset_ < input_.size(); }
   void SetInputPaused(bool is_paused) { stream_->SetInputPaused(is_paused); }
 
  private:

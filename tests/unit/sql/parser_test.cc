@@ -121,7 +121,7 @@ TEST(ParserTest, NamesUnsupportedFeatures) {
   for (const auto& [text, feature] : Pairs{
            {"CREATE TRIGGER x BEFORE INSERT ON t FOR EACH ROW DO 1", "CREATE TRIGGER"},
            {"CREATE TABLE t (a INT) PARTITION BY HASH (a)", "PARTITION BY"},
-           {"CREATE TABLE t (a TEXT, FULLTEXT (a))", "FULLTEXT"},
+           {"CREATE TABLE t (a TEXT, FULLTEXT (a) WITH PARSER ngram)", "WITH PARSER"},
            {"CREATE TABLE t (a INT) ENGINE = BLACKHOLE", "blackhole"},
            {"SELECT 1 INTO OUTFILE 'x'", "OUTFILE"},
            {"CALL p()", "CALL"},

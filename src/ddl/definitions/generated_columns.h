@@ -1,0 +1,35 @@
+#ifndef TWINLEAF_DDL_DEFINITIONS_GENERATED_COLUMNS_H_
+#define TWINLEAF_DDL_DEFINITIONS_GENERATED_COLUMNS_H_
+
+#include <cstdint>
+
+#include "base/status.h"
+#include "catalog/table.h"
+#include "ddl/definitions/dependency_graph.h"
+#include "sql/ast_ddl.h"
+
+// The definitions of generated columns. An expression in an index is a hidden one. Errors are
+// MySQL's.
+namespace twinleaf::ddl {
+
+// Applies the GENERATED ALWAYS clause of `definition`, which must have one.
+Status SetGeneration(const sql::ColumnDefinition& definition, catalog::Column& column);
+
+// Appends the hidden column for a key part of an index of `kind`, and returns its position.
+StatusOr<uint32_t> AddIndexExpression(const sql::Expression& expression,
+                                      sql::IndexDefinition::Kind kind, catalog::Table& table);
+// Removes those columns that no index has any more.
+void RemoveUnusedIndexExpressions(catalog::Table& table);
+// Derives their types again from those of their inputs.
+Status UpdateIndexExpressionTypes(catalog::Table& table);
+
+// Returns the first problem of the generated column at `position`.
+Status ValidateGeneratedColumn(const catalog::Table& table, uint32_t position,
+                               const DependencyGraph& graph);
+
+// Returns the error for dropping or renaming `input` of the generated `column`.
+Status MakeGenerationInputError(const catalog::Column& column, const catalog::Column& input);
+
+}  // namespace twinleaf::ddl
+
+#endif  // TWINLEAF_DDL_DEFINITIONS_GENERATED_COLUMNS_H_

@@ -1,0 +1,263 @@
+#include "execution/operators/fulltext_search.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+#include <memory>
+#include <utility>
+
+#include "execution/operators/alternative_indexes.h"
+#include "execution/table_codec.h"
+#include "expression/fulltext/search_query.h"
+
+namespace twinleaf::execution {
+namespace {
+
+using fulltext::Clause;
+using RowKeys = std::vector<std::string>;  // Sorted and distinct.
+
+// The document entries that a statement reads to estimate the size of a table, in all partitions
+// together and at least in one. The standard error is about 1%.
+constexpr size_t kDocumentSampleSize = 8192;
+constexpr size_t kMinPartitionSampleSize = 16;
+// Reading this many entries costs about as much as testing one row.
+constexpr size_t kEntriesPerRow = 16;
+
+void SortAndDeduplicate(RowKeys& keys) {
+  if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+}
+
+class IndexReader {
+ public:
+  static StatusOr<IndexReader> Open(const plan::Scan& scan, const plan::FulltextSearch& search,
+                                    Frame& frame) {
+    const catalog::Index& index = scan.table->indexes[search.index];
+    Value text;
+    TL_RETURN_IF_ERROR(frame.Evaluate(search.text, &text));
+    TL_ASSIGN_OR_RETURN(
+        fulltext::SearchQuery query,
+        fulltext::SearchQuery::Parse(
+            text.kind() == ValueKind::kString ? text.GetString() : "", search.is_boolean,
+            scan.table->columns[index.columns[0].position].type.collation));
+    return IndexReader(scan, index.id, std::move(query), frame);
+  }
+
+  // Appends the keys in any order.
+  Status FindRows(bool locks_ranges, MemoryCharge& charge, RowKeys* keys) {
+    std::vector<TermSet> requirements;
+    CollectRequirements(query_.root, &requirements);
+    TL_ASSIGN_OR_RETURN(const size_t shortest, FindShortest(requirements));
+    TL_ASSIGN_OR_RETURN(RowKeys found,
+                        ReadRowKeys(requirements[shortest], /*locks_entries=*/false, charge));
+    if (locks_ranges) {
+      // Like writers, it locks the rows before their entries.
+      for (const std::string& key : found)
+        TL_RETURN_IF_ERROR(partition_.Lock(key, scan_.lock->mode, GetLockWait(*scan_.lock)));
+      TL_ASSIGN_OR_RETURN(found,
+                          ReadRowKeys(requirements[shortest], /*locks_entries=*/true, charge));
+    }
+    for (size_t i = 0; i < requirements.size() && !locks_ranges && !found.empty(); ++i) {
+      if (i == shortest) continue;
+      const size_t max_count = kEntriesPerRow * found.size();
+      TL_ASSIGN_OR_RETURN(const size_t count, CountEntries(requirements[i], max_count));
+      if (count >= max_count) continue;
+      MemoryCharge other_charge(frame_.memory());
+      TL_ASSIGN_OR_RETURN(const RowKeys other,
+                          ReadRowKeys(requirements[i], /*locks_entries=*/false, other_charge));
+      std::erase_if(
+          found, [&](const std::string& key) { return !std::ranges::binary_search(other, key); });
+    }
+    std::ranges::move(found, std::back_inserter(*keys));
+    return OkStatus();
+  }
+
+  // Returns the argument of fulltext::DocumentMatcher::SetDocumentCounts().
+  StatusOr<std::vector<uint64_t>> CountDocuments() {
+    std::vector<uint64_t> counts(1 + query_.terms.size());
+    uint64_t min_document_count = 0;
+    for (uint32_t term = 0; term < query_.terms.size(); ++term) {
+      if (query_.terms[term].occurrence_count == 0) continue;
+      TL_ASSIGN_OR_RETURN(counts[1 + term], CountEntries({term}, SIZE_MAX));
+      if (!query_.terms[term].is_prefix)
+        min_document_count = std::max(min_document_count, counts[1 + term]);
+    }
+    TL_ASSIGN_OR_RETURN(counts[0], EstimateRowCount());
+    counts[0] = std::max(counts[0], min_document_count);
+    return counts;
+  }
+
+ private:
+  // A row meets it by having one of the terms.
+  using TermSet = std::vector<uint32_t>;
+
+  IndexReader(const plan::Scan& scan, catalog::StorageId id, fulltext::SearchQuery query,
+              Frame& frame)
+      : scan_(scan),
+        id_(id),
+        query_(std::move(query)),
+        frame_(frame),
+        partition_(*frame.partition()) {}
+
+  // Appends one or more sets, all of which each row of `clause` meets.
+  static void CollectRequirements(const Clause& clause, std::vector<TermSet>* requirements) {
+    const size_t earlier_count = requirements->size();
+    for (const uint32_t term : clause.terms) requirements->push_back({term});
+    for (const Clause& child : clause.children) {
+      if (child.op == Clause::Operator::kRequire) CollectRequirements(child, requirements);
+      // It adds rows that the earlier clauses have not tested.
+      if (child.op < Clause::Operator::kNegate) requirements->resize(earlier_count);
+    }
+    if (requirements->size() != earlier_count) return;
+    TermSet terms;
+    for (const Clause& child : clause.children) {
+      if (child.op == Clause::Operator::kNegate || child.op == Clause::Operator::kExclude) continue;
+      if (clause.children.size() == 1) return CollectRequirements(child, requirements);
+      std::vector<TermSet> options;
+      CollectRequirements(child, &options);
+      terms.insert(terms.end(), options[0].begin(), options[0].end());
+    }
+    std::ranges::sort(terms);
+    terms.erase(std::ranges::unique(terms).begin(), terms.end());
+    requirements->push_back(std::move(terms));
+  }
+
+  // Reads a few times as many entries of each set as the shortest has.
+  StatusOr<size_t> FindShortest(const std::vector<TermSet>& sets) {
+    for (size_t max_count = kEntriesPerRow; sets.size() > 1; max_count *= 8) {
+      size_t shortest = sets.size();
+      for (size_t i = 0; i < sets.size(); ++i) {
+        TL_ASSIGN_OR_RETURN(const size_t count, CountEntries(sets[i], max_count));
+        if (count >= max_count) continue;
+        shortest = i;
+        max_count = count;
+      }
+      if (shortest != sets.size()) return shortest;
+    }
+    return 0;
+  }
+
+  KeyRange GetRange(uint32_t term) const {
+    KeyRange range = MakePrefixRange(MakeKeyPrefix(id_) + query_.terms[term].key);
+    // A word of only ignorable characters has the first byte of the document entries.
+    range.begin = std::max(range.begin, GetPrefixSuccessor(MakeDocumentKeyPrefix(id_)));
+    return range;
+  }
+
+  // Stops once it has counted `max_count` or more.
+  StatusOr<size_t> CountEntries(const TermSet& terms, size_t max_count) {
+    size_t count = 0;
+    for (size_t i = 0; i < terms.size() && count < max_count; ++i) {
+      TL_RETURN_IF_ERROR(frame_.CountRow());
+      const std::unique_ptr<Cursor> cursor =
+          partition_.Scan(GetRange(terms[i]), ScanDirection::kForward);
+      while (count < max_count) {
+        const size_t batch_size = cursor->NextBatch().size();
+        if (batch_size == 0) break;
+        frame_.NoteScannedRows(batch_size);
+        count += batch_size;
+      }
+      TL_RETURN_IF_ERROR(cursor->status());
+    }
+    return count;
+  }
+
+  StatusOr<RowKeys> ReadRowKeys(const TermSet& terms, bool locks_entries, MemoryCharge& charge) {
+    const std::string row_prefix = MakeKeyPrefix(scan_.table->GetPrimaryIndex().id);
+    RowKeys keys;
+    for (const uint32_t term : terms) {
+      TL_RETURN_IF_ERROR(frame_.CountRow());
+      const std::unique_ptr<Cursor> cursor =
+          locks_entries
+              ? partition_.ScanAndLock(GetRange(term), ScanDirection::kForward,
+                                       {access::LockMode::kShared, GetLockWait(*scan_.lock)})
+              : partition_.Scan(GetRange(term), ScanDirection::kForward);
+      while (cursor->Next()) {
+        TL_RETURN_IF_ERROR(frame_.CountRow());
+        const std::string_view key = cursor->key();
+        keys.emplace_back(row_prefix).append(key.substr(key.find('\0', row_prefix.size()) + 1));
+        TL_RETURN_IF_ERROR(charge.Add(sizeof(std::string) + keys.back().size()));
+      }
+      TL_RETURN_IF_ERROR(cursor->status());
+    }
+    SortAndDeduplicate(keys);
+    return keys;
+  }
+
+  // The document entries are in the order of a hash. So the hash at the end of a sample tells which
+  // fraction of them the sample is.
+  StatusOr<uint64_t> EstimateRowCount() {
+    const size_t sample_size =
+        std::max(kMinPartitionSampleSize,
+                 kDocumentSampleSize / (scan_.table->IsSharded() ? frame_.partition_count() : 1));
+    const std::string prefix = MakeDocumentKeyPrefix(id_);
+    const std::unique_ptr<Cursor> cursor =
+        partition_.Scan(MakePrefixRange(prefix), ScanDirection::kForward);
+    size_t count = 0;
+    for (auto batch = cursor->NextBatch(); !batch.empty(); batch = cursor->NextBatch()) {
+      if (count + batch.size() > sample_size) {
+        const auto hash = ByteReader(batch[sample_size - count].key.substr(prefix.size()))
+                              .ReadBigEndian<uint32_t>();
+        return std::llround(std::ldexp(static_cast<double>(sample_size), 32) / (hash + 1.0));
+      }
+      count += batch.size();
+    }
+    TL_RETURN_IF_ERROR(cursor->status());
+    return count;
+  }
+
+  const plan::Scan& scan_;
+  catalog::StorageId id_;
+  fulltext::SearchQuery query_;
+  Frame& frame_;
+  access::PartitionAccess& partition_;
+};
+
+class DocumentCounter : public Operator {
+ public:
+  explicit DocumentCounter(plan::Scan scan) : scan_(std::move(scan)) {}
+
+  Status Run(Frame& frame, RowConsumer consume) const override {
+    TL_ASSIGN_OR_RETURN(IndexReader index,
+                        IndexReader::Open(scan_, scan_.fulltext_searches[0], frame));
+    TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> counts, index.CountDocuments());
+    frame[*scan_.key_slot].SetString(fmt::format("{}", fmt::join(counts, " ")));
+    return consume();
+  }
+
+ private:
+  plan::Scan scan_;
+};
+
+}  // namespace
+
+StatusOr<bool> CanUseFulltextIndexes(const plan::Scan& scan, Frame& frame) {
+  for (const plan::FulltextSearch& search : scan.fulltext_searches) {
+    const std::string prefix = MakeKeyPrefix(scan.table->indexes[search.index].id);
+    if (std::ranges::count(frame.index_patches(), prefix, &IndexPatch::key_prefix) != 0)
+      return false;
+    if (search.finds_all_rows == nullptr) continue;
+    TL_ASSIGN_OR_RETURN(const bool finds_all_rows, frame.TestCondition(search.finds_all_rows));
+    if (finds_all_rows) return false;
+  }
+  return true;
+}
+
+StatusOr<std::vector<std::string>> FindFulltextRows(const plan::Scan& scan, bool locks_ranges,
+                                                    Frame& frame, MemoryCharge& charge) {
+  RowKeys keys;
+  for (const plan::FulltextSearch& search : scan.fulltext_searches) {
+    TL_ASSIGN_OR_RETURN(IndexReader index, IndexReader::Open(scan, search, frame));
+    TL_RETURN_IF_ERROR(index.FindRows(locks_ranges, charge, &keys));
+  }
+  SortAndDeduplicate(keys);
+  return keys;
+}
+
+OperatorPointer MakeDocumentCounter(const plan::Scan& scan) {
+  return std::make_unique<DocumentCounter>(scan);
+}
+
+}  // namespace twinleaf::execution

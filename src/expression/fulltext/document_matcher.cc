@@ -1,0 +1,186 @@
+#include "expression/fulltext/document_matcher.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "types/utf8.h"
+
+namespace twinleaf::fulltext {
+
+using Operator = Clause::Operator;
+
+DocumentMatcher::DocumentMatcher(SearchQuery query)
+    : query_(std::move(query)),
+      distinguishes_case_(IsBinaryCollation(query_.collation)),
+      has_only_ascii_terms_(std::ranges::all_of(query_.terms, IsAscii, &Term::text)),
+      sum_order_(query_.terms.size()),
+      occurrences_(query_.terms.size()) {
+  uint32_t term_count = 0;
+  NumberTerms(query_.root, term_count);
+  for (const Term& term : query_.terms) {
+    for (const char byte : {absl::ascii_tolower(term.text[0]), absl::ascii_toupper(term.text[0])})
+      starts_term_[static_cast<uint8_t>(byte)] = true;
+  }
+}
+
+void DocumentMatcher::NumberTerms(const Clause& clause, uint32_t& term_count) {
+  for (const uint32_t term : clause.terms) {
+    uint32_t& number = sum_order_[query_.terms[term].ranked_term];
+    if (number == 0) number = ++term_count;
+  }
+  for (const Clause& child : clause.children) NumberTerms(child, term_count);
+}
+
+void DocumentMatcher::SetDocumentCounts(std::span<const uint64_t> counts) {
+  std::vector<uint64_t> totals(query_.terms.size());
+  for (size_t i = 0; i < totals.size() && i + 1 < counts.size(); ++i) {
+    totals[query_.terms[i].ranked_term] += counts[i + 1] * query_.terms[i].occurrence_count;
+  }
+  // A locking read can find rows that are newer than the counts.
+  const uint64_t document_count = counts.empty() ? 1 : std::max<uint64_t>(counts[0], 1);
+  inverse_frequencies_.clear();
+  for (const uint64_t total : totals) {
+    const uint64_t count = std::max<uint64_t>(total, 1);
+    // A word of all documents still has a positive weight.
+    inverse_frequencies_.push_back(
+        std::log10(count == document_count
+                       ? 1.0001
+                       : static_cast<double>(document_count) / static_cast<double>(count)));
+  }
+}
+
+bool DocumentMatcher::MatchDocument(RowView columns) {
+  FindOccurrences(columns);
+  return EvaluateGroup(query_.root).has_value();
+}
+
+float DocumentMatcher::RankDocument(RowView columns) {
+  FindOccurrences(columns);
+  const std::optional<float> adjustment = EvaluateGroup(query_.root);
+  if (!adjustment) return 0;
+  const auto get_ranked_term = [this](uint32_t term) { return query_.terms[term].ranked_term; };
+  std::ranges::sort(matched_terms_, {}, [&](uint32_t term) {
+    return std::pair(sum_order_[get_ranked_term(term)], term);
+  });
+  matched_terms_.erase(std::ranges::unique(matched_terms_, {}, get_ranked_term).begin(),
+                       matched_terms_.end());
+  float rank = *adjustment;
+  for (const uint32_t term : matched_terms_) {
+    const double weight = inverse_frequencies_[get_ranked_term(term)];
+    rank += static_cast<float>(occurrences_[term].frequency * weight * weight);
+  }
+  return rank;
+}
+
+void DocumentMatcher::FindOccurrences(RowView columns) {
+  for (Occurrences& found : occurrences_) {
+    found.positions.clear();
+    found.frequency = 0;
+  }
+  column_ends_.clear();
+  matched_terms_.clear();
+  uint32_t position = 0;
+  for (const Value& column : columns) {
+    if (column.kind() != ValueKind::kString) continue;
+    Word word;
+    for (Tokenizer words(column.GetString()); words.ReadWord(&word); ++position) {
+      if (!has_only_ascii_terms_ || !word.is_ascii ||
+          starts_term_[static_cast<uint8_t>(word.text[0])])
+        CompareWord(word, position);
+    }
+    column_ends_.push_back(position);
+  }
+}
+
+void DocumentMatcher::CompareWord(const Word& word, uint32_t position) {
+  word_key_.clear();
+  const auto get_key = [&]() -> const std::string& {
+    if (word_key_.empty()) AppendWordKey(word, query_.collation, &word_key_);
+    return word_key_;
+  };
+  const auto fold_case = [this](char byte) {
+    return distinguishes_case_ ? byte : absl::ascii_tolower(byte);
+  };
+  for (size_t i = 0; i < query_.terms.size(); ++i) {
+    const Term& term = query_.terms[i];
+    const bool is_equal =
+        has_only_ascii_terms_ && word.is_ascii
+            ? std::ranges::equal(term.is_prefix ? word.text.substr(0, term.text.size()) : word.text,
+                                 term.text, {}, fold_case, fold_case)
+            : get_key().starts_with(term.key);
+    if (!is_equal) continue;
+    Occurrences& found = occurrences_[i];
+    found.positions.push_back(position);
+    if (!word.IsIndexed()) continue;
+    if (term.is_prefix && (found.frequency == 0 || get_key() < found.first_word_key)) {
+      found.first_word_key = get_key();
+      found.frequency = 0;
+    }
+    if (!term.is_prefix || get_key() == found.first_word_key) ++found.frequency;
+  }
+}
+
+std::optional<float> DocumentMatcher::EvaluateClause(const Clause& clause) {
+  if (clause.IsGroup()) return EvaluateGroup(clause);
+  const auto is_absent = [this](uint32_t term) { return occurrences_[term].frequency == 0; };
+  if (std::ranges::any_of(clause.terms, is_absent) ||
+      (!clause.phrase.empty() && !HasPhrase(clause.phrase)) ||
+      (clause.max_distance != 0 && !AreTermsNear(clause))) {
+    return std::nullopt;
+  }
+  matched_terms_.insert(matched_terms_.end(), clause.terms.begin(), clause.terms.end());
+  return 0;
+}
+
+std::optional<float> DocumentMatcher::EvaluateGroup(const Clause& group) {
+  const size_t earlier_term_count = matched_terms_.size();
+  bool is_match = false;
+  bool has_requirement = false;
+  float adjustment = 0;
+  for (const Clause& child : group.children) {
+    const std::optional<float> result = EvaluateClause(child);
+    // Only the first required clause can add the document.
+    const bool can_add = child.op == Operator::kRequire ? !std::exchange(has_requirement, true)
+                                                        : child.op < Operator::kNegate;
+    if (child.op == (result ? Operator::kExclude : Operator::kRequire) || (!is_match && !can_add)) {
+      is_match = false;
+      adjustment = 0;
+      matched_terms_.resize(earlier_term_count);
+      continue;
+    }
+    if (!result) continue;
+    if (child.op == Operator::kRequire || !is_match) adjustment += *result;
+    is_match = true;
+    if (child.op == Operator::kRaise) adjustment += 1;
+    if (child.op == Operator::kLower || child.op == Operator::kNegate) adjustment -= 1;
+    adjustment = std::clamp(adjustment, -1.0F, 1.0F);
+  }
+  return is_match ? std::optional(adjustment) : std::nullopt;
+}
+
+bool DocumentMatcher::HasPhrase(std::span<const uint32_t> terms) const {
+  return std::ranges::any_of(occurrences_[terms[0]].positions, [&](uint32_t position) {
+    return position + terms.size() <= *std::ranges::upper_bound(column_ends_, position) &&
+           std::ranges::all_of(terms, [&](uint32_t term) {
+             return std::ranges::binary_search(occurrences_[term].positions, position++);
+           });
+  });
+}
+
+bool DocumentMatcher::AreTermsNear(const Clause& clause) const {
+  const auto starts_window = [&](uint32_t start) {
+    return std::ranges::all_of(clause.terms, [&](uint32_t term) {
+      const std::vector<uint32_t>& positions = occurrences_[term].positions;
+      const auto next = std::ranges::lower_bound(positions, start);
+      return next != positions.end() && *next - start < clause.max_distance;
+    });
+  };
+  return std::ranges::any_of(clause.terms, [&](uint32_t term) {
+    return std::ranges::any_of(occurrences_[term].positions, starts_window);
+  });
+}
+
+}  // namespace twinleaf::fulltext

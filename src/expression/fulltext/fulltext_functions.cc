@@ -1,0 +1,102 @@
+#include "expression/fulltext/fulltext_functions.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "expression/fulltext/document_matcher.h"
+#include "expression/function.h"
+
+namespace twinleaf::expression {
+namespace {
+
+// Adds up the lists of numbers in `text`. Any other character than a space ends a list.
+std::vector<uint64_t> SumCounts(std::string_view text) {
+  std::vector<uint64_t> sums;
+  for (size_t index = 0; !text.empty();) {
+    uint64_t count = 0;
+    const size_t size =
+        std::from_chars(text.data(), text.data() + text.size(), count).ptr - text.data();
+    if (size != 0) {
+      if (index == sums.size()) sums.push_back(0);
+      sums[index++] += count;
+    } else if (text[0] != ' ') {
+      index = 0;
+    }
+    text.remove_prefix(size != 0 ? size : 1);
+  }
+  return sums;
+}
+
+std::string_view GetTextOrEmpty(const Value& value) {
+  return value.is_null() ? std::string_view() : value.GetString();
+}
+
+struct PreparedSearch {
+  Value search;
+  Value counts;
+  fulltext::DocumentMatcher matcher;
+};
+
+// The search is parsed once for all rows of a run.
+StatusOr<std::shared_ptr<PreparedSearch>> PrepareSearch(const Invocation& call) {
+  const Value& search = call.arguments[fulltext::kSearchArgument];
+  const Value& counts = call.arguments[fulltext::kCountsArgument];
+  std::shared_ptr<void> local_state;
+  std::shared_ptr<void>& state =
+      call.context.host != nullptr ? call.context.host->GetRunState(&call.node) : local_state;
+  auto prepared = std::static_pointer_cast<PreparedSearch>(state);
+  if (prepared != nullptr && prepared->search == search && prepared->counts == counts)
+    return prepared;
+
+  const Value& collation_id = call.arguments[fulltext::kCollationArgument];
+  const std::optional<Collation> collation =
+      collation_id.is_null() ? std::nullopt : FindCollationByStoredId(collation_id.GetInt());
+  if (!collation) return MakeError(errors::kInvalidArgument, "Incorrect collation of MATCH");
+  const bool is_boolean = call.arguments[fulltext::kModeArgument] == Value::Int(1);
+  TL_ASSIGN_OR_RETURN(auto query,
+                      fulltext::SearchQuery::Parse(GetTextOrEmpty(search), is_boolean, *collation));
+  prepared = std::make_shared<PreparedSearch>(
+      PreparedSearch{search, counts, fulltext::DocumentMatcher(std::move(query))});
+  prepared->matcher.SetDocumentCounts(SumCounts(GetTextOrEmpty(counts)));
+  state = prepared;
+  return prepared;
+}
+
+StatusOr<Value> MatchDocument(const Invocation& call) {
+  TL_ASSIGN_OR_RETURN(const auto search, PrepareSearch(call));
+  return Value::Int(
+      search->matcher.MatchDocument(call.arguments.subspan(fulltext::kFirstColumnArgument)) ? 1
+                                                                                            : 0);
+}
+
+StatusOr<Value> RankDocument(const Invocation& call) {
+  TL_ASSIGN_OR_RETURN(const auto search, PrepareSearch(call));
+  return Value::Double(
+      search->matcher.RankDocument(call.arguments.subspan(fulltext::kFirstColumnArgument)));
+}
+
+Value MergeCounts(const Invocation& call) {
+  return Value::String(fmt::format("{}", fmt::join(SumCounts(call.GetString(0)), " ")));
+}
+
+constexpr unsigned kIgnoresNull = Function::kAcceptsNull | Function::kNeverNull;
+
+constexpr Function kFunctions[] = {
+    {FunctionId::kFulltextMatch, "fulltext_match", "xiix|v*", InferBoolean,
+     UnwrapResult<MatchDocument>, kIgnoresNull},
+    {FunctionId::kFulltextRank, "fulltext_rank", "xiix|v*", InferDouble, UnwrapResult<RankDocument>,
+     kIgnoresNull},
+    {FunctionId::kFulltextCounts, "fulltext_counts", "s", InferLongString, MergeCounts},
+};
+
+}  // namespace
+
+std::span<const Function> GetFulltextFunctions() { return kFunctions; }
+
+}  // namespace twinleaf::expression

@@ -1,0 +1,24 @@
+#ifndef TWINLEAF_EXPRESSION_FULLTEXT_FULLTEXT_FUNCTIONS_H_
+#define TWINLEAF_EXPRESSION_FULLTEXT_FULLTEXT_FUNCTIONS_H_
+
+#include <cstddef>
+
+// The internal functions to which MATCH ... AGAINST is bound:
+//
+//   fulltext_match(search, is_boolean, collation, NULL, column...)   whether the row is found
+//   fulltext_rank(search, is_boolean, collation, counts, column...)  its relevance
+//   fulltext_counts(JSON array of the partitions' counts)            their sums
+//
+// `collation` is a stored id. Counts are the numbers of DocumentMatcher::SetDocumentCounts(), as
+// text with spaces.
+namespace twinleaf::fulltext {
+
+inline constexpr size_t kSearchArgument = 0;
+inline constexpr size_t kModeArgument = 1;
+inline constexpr size_t kCollationArgument = 2;
+inline constexpr size_t kCountsArgument = 3;
+inline constexpr size_t kFirstColumnArgument = 4;
+
+}  // namespace twinleaf::fulltext
+
+#endif  // TWINLEAF_EXPRESSION_FULLTEXT_FULLTEXT_FUNCTIONS_H_

@@ -1,0 +1,55 @@
+#ifndef TWINLEAF_EXPRESSION_FULLTEXT_SEARCH_QUERY_H_
+#define TWINLEAF_EXPRESSION_FULLTEXT_SEARCH_QUERY_H_
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "types/collation.h"
+
+namespace twinleaf::fulltext {
+
+// A word of a search, or the start of words.
+struct Term {
+  std::string text;
+  std::string key;  // From AppendWordKey() or AppendPrefixKey().
+  bool is_prefix = false;
+  // The first term with the same word. InnoDB ranks `word` and `word*` as one.
+  uint32_t ranked_term = 0;
+  // InnoDB counts the documents of a term once for each of its occurrences in the search.
+  uint32_t occurrence_count = 0;
+};
+
+struct Clause {
+  // In boolean mode: none, > < ~ + -
+  enum class Operator : uint8_t { kOptional, kRaise, kLower, kNegate, kRequire, kExclude };
+
+  bool IsGroup() const { return terms.empty(); }
+
+  Operator op = Operator::kOptional;
+  // Positions in SearchQuery::terms. A document must have all of them as indexed words.
+  std::vector<uint32_t> terms;
+  // If not empty, these terms must also be consecutive in one column. They include stopwords.
+  std::vector<uint32_t> phrase;
+  // If nonzero, `terms` must also be within this many consecutive words.
+  uint64_t max_distance = 0;
+  // Of a group, in the order of evaluation. A group without
+  // children matches nothing.
+  std::vector<Clause> children;
+};
+
+// The operand of AGAINST.
+struct SearchQuery {
+  // Fails with error 1064 for a misplaced operator.
+  static StatusOr<SearchQuery> Parse(std::string_view text, bool is_boolean, Collation collation);
+
+  Collation collation = kDefaultCollation;
+  std::vector<Term> terms;  // Distinct.
+  Clause root;
+};
+
+}  // namespace twinleaf::fulltext
+
+#endif  // TWINLEAF_EXPRESSION_FULLTEXT_SEARCH_QUERY_H_
