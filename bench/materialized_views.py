@@ -8,12 +8,13 @@ import argparse
 import statistics
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pymysql
 
 from bench.process_statistics import read_cpu_seconds
-from tests.cluster.harness import BUILD_DIRECTORY, Cluster, Marketplace, query
+from tests.cluster.harness import BUILD_DIRECTORY, Cluster, Marketplace, query, wait_until
 
 VIEW = (
     "CREATE MATERIALIZED VIEW stock_by_category AS"
@@ -26,6 +27,7 @@ DASHBOARD = (
 # Only the single-row updates change this view.
 HOT_ROW_VIEW = "CREATE MATERIALIZED VIEW promotions AS SELECT SUM(promotion_units) FROM inventory"
 MERGE_SECONDS = 5
+ITEMS_PER_INSERT = 10_000
 
 
 def read_cluster_cpu_seconds(cluster: Cluster) -> float:
@@ -51,11 +53,47 @@ def measure_mix(cluster: Cluster, marketplace: Marketplace, *options: str) -> st
     )
 
 
+def add_items(cluster: Cluster, first_id: int) -> None:
+    """Copies the first ITEMS_PER_INSERT items."""
+    with cluster.connect(database="marketplace") as connection:
+        query(connection, "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED")
+        query(
+            connection,
+            "INSERT INTO inventory SELECT item_id + %s, category_id, title, price, stock, 0"
+            " FROM inventory WHERE item_id <= %s",
+            (first_id - 1, ITEMS_PER_INSERT),
+        )
+
+
+def measure_growth(cluster: Cluster, item_count: int) -> None:
+    """Times the dashboard for 1, 10 and 100 times `item_count` items."""
+    connection = cluster.connect(database="marketplace")
+    query(connection, VIEW)
+    backlog = "SELECT UNMERGED_ENTRY_COUNT FROM information_schema.MATERIALIZED_VIEWS"
+    for next_count in (item_count, 10 * item_count, 100 * item_count):
+        with ThreadPoolExecutor(8) as pool:
+            first_ids = range(item_count + 1, next_count, ITEMS_PER_INSERT)
+            list(pool.map(lambda first_id: add_items(cluster, first_id), first_ids))
+        item_count = next_count
+        wait_until(lambda: query(connection, backlog) == [(0,)], "the log is merged", 600)
+        time.sleep(MERGE_SECONDS)
+        start = read_cluster_cpu_seconds(cluster)
+        seconds = statistics.median(time_statement(connection, DASHBOARD) for _ in range(500))
+        cpu_seconds = (read_cluster_cpu_seconds(cluster) - start) / 500
+        scan = DASHBOARD.replace("inventory i", "inventory i USE INDEX ()")
+        assert query(connection, DASHBOARD) == query(connection, scan)
+        print(
+            f"{item_count} items: {seconds * 1000:.1f} ms, {cpu_seconds * 1000:.1f} ms of CPU;"
+            f" without the view {time_statement(connection, scan) * 1000:.0f} ms"
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--base-port", type=int, default=23000)
     parser.add_argument("--scale", type=int, default=100, help="items, in ten thousands")
     parser.add_argument("--rate", type=int, default=30_000, help="statements per second")
+    parser.add_argument("--growth", action="store_true", help="grow the table 100 times instead")
     arguments = parser.parse_args()
     rate = f"--rate={arguments.rate}"
     mixes = {
@@ -70,6 +108,9 @@ def main() -> None:
     ):
         marketplace = Marketplace(cluster, arguments.scale)
         marketplace.load()
+        if arguments.growth:
+            measure_growth(cluster, arguments.scale * 10_000)
+            return
         measure_mix(cluster, marketplace, rate)  # Warms the caches.
         connection = cluster.connect(database="marketplace")
         for has_view in (False, True):

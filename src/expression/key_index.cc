@@ -30,6 +30,17 @@ KeyLayout::KeyLayout(std::span<const DataType> row_types, std::span<const uint32
   for (const uint32_t slot : slots) parts_.push_back({slot, row_types[slot]});
 }
 
+bool KeyIndex::GetCoefficient(const Decimal& number, int64_t* coefficient) const {
+  const DataType& type = parts_[0].type;
+  if (type.id != TypeId::kDecimal) return false;
+  if (number.scale() != type.scale) {
+    const Decimal rescaled = number.Rescale(type.scale);
+    return rescaled == number && GetCoefficient(rescaled, coefficient);
+  }
+  *coefficient = static_cast<int64_t>(number.coefficient());
+  return !number.is_wide() && *coefficient == number.coefficient();
+}
+
 size_t KeyIndex::InsertScalar(int64_t scalar) {
   scalar_indexes_.emplace(scalar, size_);
   heap_size_ += kSlotsPerKey * sizeof(decltype(scalar_indexes_)::value_type);
@@ -62,8 +73,7 @@ size_t KeyIndex::LookUpInCache(RowView row, bool should_insert) {
 
 // The last byte tells the table.
 std::string_view KeyIndex::EncodeKey(RowView row) {
-  if (parts_.size() == 1 && IsSignedScalar(row[parts_[0].slot]))
-    return key_ = EncodeScalar(row[parts_[0].slot].GetInt());
+  if (int64_t scalar = 0; GetScalarKey(row, &scalar)) return key_ = EncodeScalar(scalar);
   EncodeParts(row);
   return key_ += kEncodedKeyTag;
 }

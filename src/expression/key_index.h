@@ -44,8 +44,9 @@ class KeyLayout {
 // Numbers the distinct keys that it is given, from 0. Keys are compared under their types'
 // collations, and NULL equals NULL.
 //
-// A key of one integer, date or time is hashed as it is. Other keys are encoded first, which is
-// expensive for text, so while there are few of them a cache of recent values stands before that.
+// A key of one integer, short decimal, date or time is hashed as it is. Other keys are encoded
+// first, which is expensive for text, so while there are few of them a cache of recent values
+// stands before that.
 class KeyIndex {
  public:
   static constexpr size_t kNotFound = std::numeric_limits<size_t>::max();
@@ -78,12 +79,21 @@ class KeyIndex {
            (kind == ValueKind::kUint && value.GetInt() >= 0);
   }
 
+  // Returns false if the key of `row` must be encoded.
+  bool GetScalarKey(RowView row, int64_t* scalar) const {
+    if (parts_.size() != 1) return false;
+    const Value& value = row[parts_[0].slot];
+    *scalar = value.GetInt();
+    return IsSignedScalar(value) ||
+           (value.kind() == ValueKind::kDecimal && GetCoefficient(value.GetDecimal(), scalar));
+  }
+  // Returns false unless `number` is exact with the scale of the key's type, and then has 64 bits.
+  bool GetCoefficient(const Decimal& number, int64_t* coefficient) const;
+
   template <bool ShouldInsert>
   size_t LookUpKey(RowView row) {
-    if (parts_.size() != 1 || !IsSignedScalar(row[parts_[0].slot])) {
-      return LookUpInCache(row, ShouldInsert);
-    }
-    const int64_t scalar = row[parts_[0].slot].GetInt();
+    int64_t scalar = 0;
+    if (!GetScalarKey(row, &scalar)) return LookUpInCache(row, ShouldInsert);
     if (const auto found = scalar_indexes_.find(scalar); found != scalar_indexes_.end()) {
       return found->second;
     }

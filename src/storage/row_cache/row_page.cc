@@ -14,6 +14,8 @@ using State = Page::EntryState;
 
 constexpr State kBeginMarker{.is_marker = true, .is_gap_cached = true};
 constexpr State kEndMarker{.is_marker = true};
+// From this count on, one copy of the page is faster than a copy of each row.
+constexpr size_t kMinWholePageRowCount = 24;
 
 // Returns the indexes that delimit the entries from `begin` to `end`, a range that overlaps `page`.
 std::pair<size_t, size_t> FindEntries(const Page& page, std::string_view begin,
@@ -63,13 +65,16 @@ size_t EvictEntries(Page& page, size_t first_index, size_t end_index) {
 
 class BatchWriter {
  public:
-  BatchWriter(Batch* batch, size_t max_row_count) : batch_(*batch) {
+  BatchWriter(const Page& page, Batch* batch, size_t max_row_count) : batch_(*batch) {
     batch_.entries.resize(max_row_count);
     entries_ = batch_.entries;
     if (max_row_count == 0) return;
     if (!batch_.bytes)
       batch_.bytes = std::make_unique_for_overwrite<decltype(batch_.bytes)::element_type>();
     free_bytes_ = *batch_.bytes;
+    if (max_row_count < kMinWholePageRowCount) return;
+    page_bytes_ = page.begin().data();
+    CopyBytes({page_bytes_, Page::kCapacity}, free_bytes_.data());
   }
   BatchWriter(const BatchWriter&) = delete;
   BatchWriter& operator=(const BatchWriter&) = delete;
@@ -79,16 +84,22 @@ class BatchWriter {
   bool AddRow(const Entry& row) {
     const size_t size = row.key.size() + row.value.size();
     if (row_count_ == entries_.size() || size > free_bytes_.size()) return false;
-    char* const output = free_bytes_.data();
-    std::memcpy(output, row.key.data(), size);
+    char* output = free_bytes_.data();
+    if (page_bytes_ != nullptr) {
+      // The bound matters only while another thread changes the page.
+      output += std::min<size_t>(row.key.data() - page_bytes_, Page::kCapacity - size);
+    } else {
+      CopyBytes({row.key.data(), size}, output);
+      free_bytes_ = free_bytes_.subspan(size);
+    }
     entries_[row_count_++] = {{output, row.key.size()},
                               {output + row.key.size(), row.value.size()}};
-    free_bytes_ = free_bytes_.subspan(size);
     return true;
   }
 
  private:
   Batch& batch_;
+  const char* page_bytes_ = nullptr;  // Set if the batch has all of them.
   std::span<Entry> entries_;
   std::span<char> free_bytes_;
   size_t row_count_ = 0;
@@ -143,12 +154,12 @@ Answer ReadRows(const Page& page, const KeyRange& range, ScanDirection direction
                 size_t max_row_count, Batch* batch, Key* next_position) {
   const auto [first_index, end_index] = FindEntries(page, range.begin, range.end);
   const size_t row_count = std::min(end_index - first_index, max_row_count);
-  for (size_t i = 0; i < row_count; ++i) {
+  for (size_t i = 0; i < row_count && row_count < kMinWholePageRowCount; ++i) {
     const size_t index = direction == ScanDirection::kForward ? first_index + i : end_index - 1 - i;
     __builtin_prefetch(page.GetEntry(index).key.data());
     __builtin_prefetch(page.GetEntry(index).value.end());
   }
-  BatchWriter writer(batch, row_count);
+  BatchWriter writer(page, batch, row_count);
   return direction == ScanDirection::kForward
              ? ReadForward(page, range.begin, first_index, end_index, writer, next_position)
              : ReadBackward(page, first_index, end_index, writer, next_position);

@@ -3,8 +3,10 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <span>
@@ -21,6 +23,13 @@
 // its rows and at most two markers.
 namespace twinleaf::storage::row_page {
 
+// Calls the C library. For a size with a known bound, GCC would emit the much slower `rep movsq`.
+inline void CopyBytes(std::string_view bytes, char* output) {
+  size_t size = bytes.size();
+  asm("" : "+r"(size));
+  if (size != 0) std::memcpy(output, bytes.data(), size);
+}
+
 // A copy of a key or a value that needs no allocation.
 template <size_t kCapacity>
 class FixedString {
@@ -28,10 +37,13 @@ class FixedString {
   FixedString() = default;
   explicit FixedString(std::string_view text) { Assign(text); }
 
-  void Assign(std::string_view text) { size_ = text.copy(bytes_.data(), kCapacity); }
+  void Assign(std::string_view text) {
+    size_ = std::min(text.size(), kCapacity);
+    CopyBytes({text.data(), size_}, bytes_.data());
+  }
   // Assigns the lowest key above `text`.
   void AssignSuccessor(std::string_view text) {
-    size_ = text.copy(bytes_.data(), kCapacity - 1);
+    Assign(text.substr(0, kCapacity - 1));
     bytes_[size_++] = '\0';
   }
   std::string_view view() const { return {bytes_.data(), size_}; }
