@@ -116,7 +116,8 @@ bool ColumnReader::ReadScalars(size_t column, ScalarVector& vector) const {
   for (const uint8_t row : selection()) {
     if (positions[row] == ends_[row]) return false;
     vector.format.kind = kScalarLayouts[LoadTag(positions[row])].kind;
-    if (vector.format.kind == ValueKind::kDecimal) vector.format.scale = positions[row][1];
+    if (vector.format.kind == ValueKind::kDecimal && ends_[row] - positions[row] > 1)
+      vector.format.scale = positions[row][1];
     if (vector.format.kind != ValueKind::kNull) break;
   }
   switch (vector.format.kind) {
@@ -142,6 +143,7 @@ bool ColumnReader::ReadScalarsOfKind(const Pointers& positions, ScalarVector& ve
     const char* const position = positions[row];
     if (position == ends_[row]) return false;
     const ScalarLayout& layout = kScalarLayouts[LoadTag(position)];
+    if (layout.encoded_size > ends_[row] - position) return false;
     const bool is_null = layout.kind == ValueKind::kNull;
     const size_t end_offset = position + layout.encoded_size - begins_[row];
     const size_t word_end_offset = std::max(end_offset, sizeof(uint64_t));
@@ -175,6 +177,7 @@ bool ColumnReader::ReadTexts(size_t column, std::span<std::string_view> texts,
     if (reader.empty()) return false;
     const auto tag = reader.ReadFixed<uint8_t>();
     texts[i] = ReadPayload(tag, reader);
+    if (!reader.ok()) return false;
     if (static_cast<int8_t>(tag) > kNullTag &&
         (tag != kLongStringTag || texts[i].size() <= Value::kMaxMarkedSize)) {
       return false;
