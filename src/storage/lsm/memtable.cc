@@ -104,12 +104,10 @@ void Memtable::AddEntry(const StoredEntry& entry) {
 
 // The InternalKey is followed by the kind, the size of the payload, and the payload.
 void Memtable::InsertEntry(const InternalKey& key, Kind kind, std::string_view payload) {
-  for (const std::string_view filter_key : {key.user_key, GetKeyPrefix(key.user_key)}) {
-    const uint64_t hash = HashFilterKey(filter_key);
-    std::atomic<uint64_t>& word = filter_[GetFilterIndex(hash)];
-    word.store(word.load(std::memory_order_relaxed) | GetFilterMask(hash),
-               std::memory_order_relaxed);
-  }
+  const uint64_t hashes[] = {HashFilterKey(key.user_key),
+                             HashFilterKey(GetKeyPrefix(key.user_key))};
+  // The filter's words arrive from memory during the insertion.
+  for (const uint64_t hash : hashes) __builtin_prefetch(&filter_[GetFilterIndex(hash)]);
   std::string key_size;
   ByteWriter(&key_size).WriteVarint(key.user_key.size() + sizeof(key.sequence));
   const auto payload_size = static_cast<uint32_t>(payload.size());
@@ -121,6 +119,11 @@ void Memtable::InsertEntry(const InternalKey& key, Kind kind, std::string_view p
   char* position = entry;
   for (const std::string_view field : fields) position += field.copy(position, field.size());
   tree_.Insert(entry);
+  for (const uint64_t hash : hashes) {
+    std::atomic<uint64_t>& word = filter_[GetFilterIndex(hash)];
+    word.store(word.load(std::memory_order_relaxed) | GetFilterMask(hash),
+               std::memory_order_relaxed);
+  }
 }
 
 StoredEntry Memtable::DecodeEntry(const char* bytes) {

@@ -185,7 +185,11 @@ PageTree::Lookup PageTree::ReadBatch(KeyRange* range, ScanDirection direction, V
   position.assign(next_position.view());
   if (is_long_scan) {
     ABSL_ANNOTATE_IGNORE_READS_BEGIN();
-    Prefetch(&FindFrame(position, 0, direction), kFrameSize);
+    // It stops at the parent, because a look at the page would wait for the memory.
+    const Page& parent = FindFrame(position, 1, direction).page;
+    const size_t index =
+        is_forward ? parent.FindUpperBound(position) : parent.FindLowerBound(position);
+    if (parent.level() == 1 && index > 0) Prefetch(&GetChild(parent, index - 1), kFrameSize);
     ABSL_ANNOTATE_IGNORE_READS_END();
   }
   return lookup;
