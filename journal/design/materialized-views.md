@@ -55,3 +55,7 @@ A query of 50 groups took 1.1 ms with 32,768 rows and with 2M rows, also on a bu
 
 Ranges of a time column were first matched with buckets of months and years too. A comparison of 1,498 random queries with and without views found two wrong answers:
 `'2026-02-00'` is in the bucket of February, but precedes `'2026-02-01'`. Ranges now use only buckets of a day or less.
+
+A batch with increments reads the rest of the log to find the next change of each row, so a backlog takes quadratic time. Merging from the newest entry would avoid that, but
+the groups would then hold no version of the row that the older increments could be resolved against. Such batches are now eight times larger instead, and skip the entries of other
+rows by a hash. The time is still quadratic: a million entries in one partition take 31 passes instead of 245.

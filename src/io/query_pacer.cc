@@ -21,9 +21,9 @@ constexpr Duration kMaxRunDuration = std::chrono::microseconds(500);
 
 Duration QueryPacer::EndTimeSlice(MonotonicTime now, Duration slice_duration,
                                   Duration* query_duration) {
-  const bool was_long = *query_duration >= kMaxShortQueryDuration;
+  const bool was_long = *query_duration >= max_short_duration_;
   *query_duration += slice_duration;
-  if (*query_duration < kMaxShortQueryDuration) return {};
+  if (*query_duration < max_short_duration_) return {};
 
   const std::lock_guard lock(mutex_);
   if (const Seconds window = now - window_start_time_; window >= kWindowDuration) {

@@ -18,13 +18,16 @@ class QueryPacer {
  public:
   // From this rate for each thread, long queries get their least share. It grows in inverse
   // proportion below that, and has no limit below an eighth of it.
-  static constexpr double kFullRequestsPerSecond = 1000;
+  static constexpr double kFullRequestsPerSecond = 400;
   // A query is long once it has run for this time.
   static constexpr Duration kMaxShortQueryDuration = std::chrono::milliseconds(2);
 
-  // Long queries always get `min_share` of a core for each of the `thread_count` threads.
-  QueryPacer(size_t thread_count, double min_share)
-      : thread_count_(static_cast<double>(thread_count)), min_share_(min_share) {}
+  // Long queries always get `min_share` of a core for each of the `thread_count` threads. A query
+  // runs in up to `part_count` parts for each thread, which divide kMaxShortQueryDuration.
+  QueryPacer(size_t thread_count, double min_share, uint32_t part_count = 1)
+      : thread_count_(static_cast<double>(thread_count)),
+        min_share_(min_share),
+        max_short_duration_(kMaxShortQueryDuration / part_count) {}
 
   void CountShortRequests(size_t count) {
     request_count_.fetch_add(count, std::memory_order_relaxed);
@@ -36,6 +39,7 @@ class QueryPacer {
  private:
   const double thread_count_;
   const double min_share_;
+  const Duration max_short_duration_;
   std::atomic<uint64_t> request_count_ = 0;  // Since `window_start_time_`.
   std::mutex mutex_;
   MonotonicTime window_start_time_;

@@ -41,7 +41,8 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
   TL_RETURN_IF_ERROR(OpenWitness());
   const uint32_t shard_count = agent_->GetShardCount();
   const uint32_t scan_parallelism = options.engine.scan_parallelism;
-  options.engine.query_pacer = std::make_shared<io::QueryPacer>(shard_count, kMinQueryShare);
+  options.engine.query_pacer =
+      std::make_shared<io::QueryPacer>(shard_count, kMinQueryShare, scan_parallelism);
   auto& scan_environments = options.scan_environments;
   for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
     scan_environments.push_back(

@@ -214,7 +214,7 @@ void Engine::StartCall(Peer& peer, const Call& call, size_t fiber_count, Starter
       table_lock_fence_.AdmitProgram(peer, call.request_id, first_target, *program)) {
     if (program->kind == access::Program::Kind::kWrite)
       peer.last_write_time = iteration_start_time_;
-    if (program->kind != access::Program::Kind::kScan) ++iteration_short_call_count_;
+    if (program->long_run_count == 0) ++iteration_short_call_count_;
     program->code.ok() ? start(program)
                        : shard_.SendStatus(peer, call.request_id, program->code.status());
   }

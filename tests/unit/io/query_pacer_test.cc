@@ -36,15 +36,15 @@ std::vector<double> MeasureShares(size_t query_count, int requests_per_second) {
 }
 
 TEST(QueryPacerTest, LongQueriesDivideOneShareEquallyUnderAnyLoad) {
-  for (const int rate : {2000, 500'000}) {
+  for (const int rate : {800, 500'000}) {
     EXPECT_NEAR(MeasureShares(1, rate)[0], 0.4, 0.02);
     for (const double share : MeasureShares(8, rate)) EXPECT_NEAR(share, 0.05, 0.015);
   }
 }
 
 TEST(QueryPacerTest, ShareGrowsAsTheLoadFalls) {
-  EXPECT_NEAR(MeasureShares(8, 500)[0], 0.2, 0.02);
-  EXPECT_NEAR(MeasureShares(8, 200)[0], 1, 0.01);
+  EXPECT_NEAR(MeasureShares(8, 200)[0], 0.2, 0.02);
+  EXPECT_NEAR(MeasureShares(8, 0)[0], 1, 0.01);
 }
 
 TEST(QueryPacerTest, QueryPaysForItsStartOnlyOnceItIsLong) {
@@ -55,6 +55,13 @@ TEST(QueryPacerTest, QueryPaysForItsStartOnlyOnceItIsLong) {
   for (; now < MonotonicTime(1s + QueryPacer::kMaxShortQueryDuration); now += kSlice)
     ASSERT_EQ(query.ChoosePause(now, pacer), 0s);
   EXPECT_EQ(query.ChoosePause(now, pacer), 3 * QueryPacer::kMaxShortQueryDuration);
+}
+
+TEST(QueryPacerTest, PartsOfAQueryDivideItsFreeTime) {
+  QueryPacer pacer(/*thread_count=*/1, /*min_share=*/0.25, /*part_count=*/4);
+  pacer.CountShortRequests(5000);
+  Duration duration{};
+  EXPECT_EQ(pacer.EndTimeSlice(MonotonicTime(1s), 500us, &duration), 1500us);
 }
 
 TEST(QueryPacerTest, WaitsDoNotMakeAQueryLong) {
