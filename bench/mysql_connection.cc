@@ -6,8 +6,6 @@
 #include <errmsg.h>
 #include <fcntl.h>
 #include <mysql.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -46,6 +44,8 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     mysql_options(mysql_, MYSQL_SET_CHARSET_NAME, "utf8mb4");
     const my_bool uses_tls = options_.uses_tls ? 1 : 0;
     mysql_options(mysql_, MYSQL_OPT_SSL_ENFORCE, &uses_tls);
+    // Otherwise each connection parses all of the system's certificate authorities.
+    if (options_.uses_tls) mysql_options(mysql_, MYSQL_OPT_SSL_CAPATH, "/etc/ssl/certs");
     const MYSQL* result = Await(mysql_real_connect_start, mysql_real_connect_cont, mysql_,
                                 host.c_str(), options_.user.c_str(), options_.password.c_str(),
                                 database.empty() ? nullptr : database.c_str(), port, nullptr, 0);
@@ -112,9 +112,6 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
       if (descriptor_ < 0) {
         descriptor_ = mysql_get_socket(mysql_);
         loop_->Watch(descriptor_, this);
-        // Otherwise the login after a TLS handshake waits for a delayed acknowledgement.
-        const int is_enabled = 1;
-        setsockopt(descriptor_, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
       }
       socket_event_.Wait();
       awaited = resume(&result, handle, awaited & (MYSQL_WAIT_READ | MYSQL_WAIT_WRITE));

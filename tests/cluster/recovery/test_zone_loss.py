@@ -63,5 +63,6 @@ def test_service_survives_the_loss_of_the_zone_of_the_master(start_cluster, sign
         marketplace.finish_run(run, interrupt=True)
     assert not any(marketplace.run("--rate=1000", "--duration=1")["errors"].values())
     marketplace.verify()
-    for name in lost_names:
-        cluster.kill_node(name)
+    if signal_number == signal.SIGSTOP:
+        for name in lost_names:
+            cluster.kill_node(name)
