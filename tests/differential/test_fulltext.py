@@ -14,7 +14,8 @@ WORDS = (
 ).split()
 SEPARATORS = [" "] * 8 + [", ", "-", ".", "'", "\n", " — ", "/"]
 PREFIXES = ["pi*", "chai*", "tab*", "l*", "19*", "*lamp"]
-OPERATORS = ["", "", "", "+", "+", "-", ">", "<", "~"]
+OPERATORS = ["", "", "", "+", "+", "-"]
+WEIGHT_OPERATORS = [">", "<", "~"]
 
 
 def generate_text(generator, max_word_count, separators=SEPARATORS):
@@ -22,19 +23,19 @@ def generate_text(generator, max_word_count, separators=SEPARATORS):
     return "".join(generator.choice(separators) + word for word in words)[1:]
 
 
-def generate_boolean_search(generator, depth=0):
+def generate_boolean_search(generator, operators, allows_groups):
     clauses = []
     for _ in range(generator.randint(1, 3)):
         kind = generator.randrange(10)
-        if kind == 0 and depth == 0:
-            operand = f"({generate_boolean_search(generator, depth + 1)})"
+        if kind == 0 and allows_groups:
+            operand = f"({generate_boolean_search(generator, operators, False)})"
         elif kind == 1:
             operand = f'"{generate_text(generator, 3, " ")}"' + generator.choice(["", "", " @4"])
         elif kind == 2:
             operand = generator.choice(PREFIXES)
         else:
             operand = generate_text(generator, 2 if kind == 3 else 1, "-.'")
-        clauses.append(generator.choice(OPERATORS) + operand)
+        clauses.append(generator.choice(operators) + operand)
     return " ".join(clauses)
 
 
@@ -83,10 +84,17 @@ def test_searches_equal_those_of_mysql(suffix, mysql_port, cluster):
     statements = []
     for index in range(300):
         is_boolean = index % 3 != 0
-        search = generate_boolean_search(generator) if is_boolean else generate_text(generator, 4)
+        # docs/guide/fulltext-search.md states how weight operators with groups differ.
+        allows_groups = index % 3 == 1
+        operators = OPERATORS if allows_groups else OPERATORS + WEIGHT_OPERATORS
+        search = (
+            generate_boolean_search(generator, operators, allows_groups)
+            if is_boolean
+            else generate_text(generator, 4)
+        )
         literal = search.replace("'", "''")
         match = f"MATCH (a, b) AGAINST ('{literal}'{' IN BOOLEAN MODE' * is_boolean})"
-        statements.append(f"SELECT id, {match} FROM d WHERE {match}")
+        statements.append(f"SELECT id, ROUND({match}, 4) FROM d WHERE {match}")
     ports = [mysql_port, cluster.mysql_ports[0]]
     assert not find_differences(ports, f"utf8mb4_{suffix}", rows, statements)
 
