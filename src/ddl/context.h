@@ -49,6 +49,14 @@ struct HeldUserLocks {
   std::vector<std::string> names;
 };
 
+// Identifies a statement that several sessions may run, such as two appliers of one replication
+// channel. They share its jobs, so that it takes effect once.
+struct SharedStatement {
+  std::string id;
+  // Fails if another session has completed the statement, whose jobs may have been deleted since.
+  std::function<Status()> check_incomplete;
+};
+
 // The state of the client's session that a schema change depends on.
 struct SessionContext {
   std::string database;  // Empty if none is selected.
@@ -74,6 +82,7 @@ struct SessionContext {
   // Optional. Polled while the statement waits. An error cancels the change if it can still be
   // rolled back, and then becomes the statement's result.
   std::function<Status()> check_interrupt;
+  const SharedStatement* shared_statement = nullptr;
   // The catalog entries that BACKUP ... WITH ACCOUNTS stores.
   std::map<std::string, std::string> account_entries;
 };

@@ -16,6 +16,7 @@
 #include "binlog/assignment.h"
 #include "binlog/source/row_applier.h"
 #include "binlog/source/source_connection.h"
+#include "ddl/context.h"
 #include "ddl/parallel.h"
 #include "mysql/secret.h"
 #include "sql/lexer.h"
@@ -50,6 +51,15 @@ bool IsLocalToSource(std::string_view text) {
           std::ranges::count(kObjects, ToLowerAscii(lexer.ReadToken().text)) != 0);
 }
 
+// Returns whether another connection has applied the first transactions of `batch`, which
+// then fail with missing or duplicate rows.
+StatusOr<bool> WasAppliedBefore(const std::string& batch, InternalSession& session) {
+  TL_ASSIGN_OR_RETURN(GtidSet remaining, GtidSet::Parse(batch));
+  TL_ASSIGN_OR_RETURN(const GtidSet applied, ReadAppliedGtids(session));
+  remaining.SubtractSet(applied);
+  return remaining.Format() != batch;
+}
+
 // One connection to the source of a channel.
 class ChannelApplier {
  public:
@@ -57,7 +67,7 @@ class ChannelApplier {
   ChannelApplier(SqlThread& thread, const ReplicationChannel& channel, size_t unbatched_count)
       : thread_(thread),
         channel_(channel),
-        session_(&thread, MakeChannelIdentity(channel)),
+        session_(&thread, MakeIdentity()),
         unbatched_count_(unbatched_count) {}
 
   Status ApplyWhile(absl::FunctionRef<bool()> should_continue) {
@@ -96,6 +106,19 @@ class ChannelApplier {
   size_t batch_transaction_count() const { return batch_transaction_count_; }
 
  private:
+  Identity MakeIdentity() const {
+    Identity identity = MakeChannelIdentity(channel_);
+    identity.shared_statement = &shared_statement_;
+    return identity;
+  }
+
+  Status CheckBatchIsUnapplied() {
+    InternalSession session(&thread_, MakeChannelIdentity(channel_));
+    TL_ASSIGN_OR_RETURN(const bool is_applied, WasAppliedBefore(FormatBatch(), session));
+    if (!is_applied) return OkStatus();
+    return MakeError(errors::kRetryable, "Another connection has applied {}", FormatBatch());
+  }
+
   StatusOr<std::optional<SourceTransaction>> DecodeEvent(std::string_view event) {
     const size_t memory_size =
         kMemoryFactor * (decoder_.buffered_size() + batch_size_ + event.size());
@@ -150,6 +173,8 @@ class ChannelApplier {
     TL_RETURN_IF_ERROR(rows_.SetForeignKeyChecks(statement.checks_foreign_keys));
     TL_RETURN_IF_ERROR(session_.Execute(statement.FormatSettings()).status());
     session_.session().set_database(statement.database);
+    // A source repeats its GTIDs after RESET BINARY LOGS AND GTIDS.
+    shared_statement_.id = FormatBatch() + statement.FormatSettings() + text;
     TL_RETURN_IF_ERROR(session_.Execute(text).status());
     return session_.Execute(kRowSettings).status();
   }
@@ -182,6 +207,8 @@ class ChannelApplier {
 
   SqlThread& thread_;
   const ReplicationChannel& channel_;
+  ddl::SharedStatement shared_statement_{
+      .check_incomplete = [this] { return CheckBatchIsUnapplied(); }};
   InternalSession session_;
   size_t unbatched_count_;
   binlog::EventDecoder decoder_;
@@ -194,15 +221,6 @@ class ChannelApplier {
   MemoryReservation memory_;
   io::TimeSlice time_slice_;
 };
-
-// Returns whether another connection has applied the first transactions of `failed_batch`, which
-// then fail with missing or duplicate rows.
-StatusOr<bool> WasAppliedBefore(const std::string& failed_batch, InternalSession& session) {
-  TL_ASSIGN_OR_RETURN(GtidSet remaining, GtidSet::Parse(failed_batch));
-  TL_ASSIGN_OR_RETURN(const GtidSet applied, ReadAppliedGtids(session));
-  remaining.SubtractSet(applied);
-  return remaining.Format() != failed_batch;
-}
 
 Status StopChannel(SqlThread& thread, ReplicationChannel channel, const Status& error,
                    const std::string& failed_batch) {

@@ -20,6 +20,10 @@
 #include "io/fiber.h"
 #include "planner/planner.h"
 
+namespace twinleaf::ddl {
+struct SharedStatement;
+}
+
 namespace twinleaf::aggregator {
 
 // Who a session belongs to.
@@ -37,6 +41,8 @@ struct Identity {
   bool is_dump_program = false;
   // It applies the changes of another server, also under super_read_only.
   bool is_replication_applier = false;
+  // Of such an applier. It outlives the session, and describes its current schema change.
+  const ddl::SharedStatement* shared_statement = nullptr;
 };
 
 // The settings of the session that a statement keeps from the time at which it was prepared.

@@ -164,7 +164,8 @@ ddl::SessionContext MakeSessionContext(Session& session, const Account& definer)
                 return execution::ReadAutoIncrementValue(session.thread().data_client(), table);
               },
           .user_locks = session.user_locks().ListLocks(),
-          .check_interrupt = [&session] { return session.CheckInterrupt(); }};
+          .check_interrupt = [&session] { return session.CheckInterrupt(); },
+          .shared_statement = session.identity().shared_statement};
 }
 
 bool AddsDefinitions(const sql::DdlStatement& statement, const Session& session) {

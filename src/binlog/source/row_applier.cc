@@ -63,6 +63,10 @@ std::string FormatRowCondition(const Table& table, const LiteralRow& row) {
       condition += fmt::format(" AND CONVERT({} USING utf8mb4) COLLATE utf8mb4_0900_bin <=> {}",
                                name, literal);
     }
+    // The JSON values 1 and 1.0 are equal.
+    if (column.type.id == TypeId::kJson) {
+      condition += fmt::format(" AND CAST({} AS BINARY) <=> CAST({} AS BINARY)", name, literal);
+    }
   }
   if (conditions.empty()) conditions.emplace_back("TRUE");
   return fmt::format("{} LIMIT 1", fmt::join(conditions, " AND "));

@@ -1,5 +1,7 @@
 #include "ddl/jobs/job_client.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <set>
 
@@ -73,8 +75,19 @@ StatusOr<Job> JobClient::MakeQueuedJob(const Job& blocked, const Job* replaced_j
   return job;
 }
 
+StatusOr<uint64_t> JobClient::ChooseToken() {
+  if (session_.shared_statement == nullptr) return (*resources_.environment.random)();
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.Synchronize());
+  const std::string name = fmt::format("{} {}", token_count_++, session_.shared_statement->id);
+  for (uint64_t attempt = 0;; ++attempt) {
+    const uint64_t token = XXH3_64bits_withSeed(name.data(), name.size(), attempt);
+    const Job* job = snapshot->FindJobByToken(token);
+    if (job == nullptr || job->error().empty()) return token;
+  }
+}
+
 StatusOr<uint64_t> JobClient::StartJob(Planner plan, StatementResult* result) {
-  const uint64_t token = (*resources_.environment.random)();
+  TL_ASSIGN_OR_RETURN(const uint64_t token, ChooseToken());
   bool has_submitted = false;
   StatusOr<uint64_t> id = SubmitJob(plan, token, result, has_submitted);
   if (has_submitted && id.value_or(0) == 0) {
@@ -101,6 +114,10 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     if (own_job != nullptr && !own_job->error().empty()) return DecodeStatus(own_job->error());
     // The new map may have ended the session, together with a user-level lock that guards the job.
     TL_RETURN_IF_ERROR(CheckInterrupt());
+    // Submit() fails if a job starts after `snapshot`, and so after this check.
+    if (session_.shared_statement != nullptr) {
+      TL_RETURN_IF_ERROR(session_.shared_statement->check_incomplete());
+    }
     if (const auto migration = MigrateViews(*snapshot->catalog, session_.find_virtual_table)) {
       // If the catalog has no room for the migration, DROP must still work.
       if (NeedsNewSnapshot(store_.Submit(*migration))) continue;

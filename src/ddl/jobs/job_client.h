@@ -41,6 +41,8 @@ class JobClient {
   StatusOr<SnapshotPointer> WaitForMaster();
 
  private:
+  // All sessions get the same token for a job of a SharedStatement, unless that job has failed.
+  StatusOr<uint64_t> ChooseToken();
   // Sets `has_submitted` once a job with `token` may exist.
   StatusOr<uint64_t> SubmitJob(Planner plan, uint64_t token, StatementResult* result,
                                bool& has_submitted);
@@ -52,6 +54,7 @@ class JobClient {
   CatalogStore& store_;
   const SessionContext& session_;
   uint64_t owned_job_id_ = 0;
+  int token_count_ = 0;
 };
 
 }  // namespace twinleaf::ddl

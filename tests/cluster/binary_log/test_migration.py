@@ -161,6 +161,42 @@ def test_error_names_only_the_failing_transaction(source, connection, database, 
     assert query(connection, "SELECT * FROM t") == [(1, 0)]
 
 
+def test_equal_json_values_identify_different_rows(source, connection, database):
+    query(source, "CREATE TABLE t (id INT, document JSON)")
+    query(
+        source, "INSERT INTO t VALUES " + ", ".join(f"({i}, '1'), ({i}, '1.0')" for i in range(20))
+    )
+    query(source, "DELETE FROM t WHERE JSON_TYPE(document) = IF(id % 2, 'DOUBLE', 'INTEGER')")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+@pytest.mark.parametrize("statement", ["TRUNCATE t", "RENAME TABLE t TO x, u TO t, x TO u"])
+def test_concurrent_appliers_run_a_schema_change_once(
+    cluster, source, connection, database, statement
+):
+    def count_status_updates():
+        return query(connection, "SELECT update_count FROM twinleaf_replication.channels")[0][0]
+
+    for table in ("t", "u"):
+        query(source, f"CREATE TABLE {table} AS SELECT '{table}' AS name")
+    wait_for_replica(connection, source)
+    with cluster.connect(database=database) as blocker:
+        query(connection, "STOP REPLICA")
+        query(blocker, "LOCK TABLES t READ")
+        query(source, statement)
+        query(source, "INSERT INTO t VALUES ('v')")
+        # Each start leaves one more applier that waits for the lock.
+        for _ in range(4):
+            query(connection, "STOP REPLICA")
+            query(connection, "START REPLICA")
+            wait_until(count_status_updates, "the start of the schema change")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+    jobs = query(connection, "SHOW SCHEMA JOBS")
+    assert sum(job[2] == database and job[1].split()[0] in statement for job in jobs) == 1
+
+
 def test_ignored_truncation_stops_the_channel(source, connection):
     query(source, "CREATE TABLE t (id INT)")
     wait_for_replica(connection, source)

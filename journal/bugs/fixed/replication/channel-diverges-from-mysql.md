@@ -18,4 +18,8 @@ And with `IGNORE_SCHEMA_CHANGES`, a `TRUNCATE` left its rows.
 Stopping at every statement with such a setting was rejected, because they are usually set for a whole server. A failed batch is repeated
 one transaction at a time. `CREATE TABLE ... SELECT`, which stopped the channel with a misleading error, is now applied.
 
+**A second cause** appeared when the scripts ran again. A GTID commits together with rows, but after a schema change. So the appliers before and
+after a restart of the channel could both run that change, and a late `TRUNCATE` would delete newer rows. A lock cannot exclude an applier whose
+aggregator has paused. The token of the schema job is therefore derived from the GTID, and a second applier waits for the job of the first.
+
 **Tests.** `tests/cluster/binary_log/test_migration.py` has a test for each symptom, which failed before the fix.
