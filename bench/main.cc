@@ -31,7 +31,7 @@ void AddOptions(CLI::App& command, Options& options) {
       .add_option("--reconnect-hosts", options.reconnect_hosts,
                   "For lost connections; default: --hosts")
       ->delimiter(',');
-  command.add_flag("--tls", options.uses_tls, "Use TLS, without verifying the certificate");
+  command.add_option("--tls-ca", options.tls_ca_path, "Use MySQL's TLS, and trust this PEM file");
   command.add_option("--user", options.user);
   command.add_option("--password", options.password);
   command.add_option("--database", options.database, "`load` drops and creates it");

@@ -42,10 +42,9 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     mysql_options(mysql_, MYSQL_OPT_NONBLOCK, nullptr);
     mysql_options(mysql_, MYSQL_OPT_PROTOCOL, &protocol);
     mysql_options(mysql_, MYSQL_SET_CHARSET_NAME, "utf8mb4");
-    const my_bool uses_tls = options_.uses_tls ? 1 : 0;
-    mysql_options(mysql_, MYSQL_OPT_SSL_ENFORCE, &uses_tls);
-    // Otherwise each connection parses all of the system's certificate authorities.
-    if (options_.uses_tls) mysql_options(mysql_, MYSQL_OPT_SSL_CAPATH, "/etc/ssl/certs");
+    if (!options_.tls_ca_path.empty()) {
+      mysql_options(mysql_, MYSQL_OPT_SSL_CA, options_.tls_ca_path.c_str());
+    }
     const MYSQL* result = Await(mysql_real_connect_start, mysql_real_connect_cont, mysql_,
                                 host.c_str(), options_.user.c_str(), options_.password.c_str(),
                                 database.empty() ? nullptr : database.c_str(), port, nullptr, 0);

@@ -24,7 +24,8 @@ struct Options {
   std::vector<std::string> hosts;
   // Where a lost connection is opened again. Empty selects `hosts`.
   std::vector<std::string> reconnect_hosts;
-  bool uses_tls = false;
+  // If not empty, MySQL connections use TLS and trust the certificates of this PEM file.
+  std::string tls_ca_path;
   std::string user = "root";
   std::string password;
   std::string database = "marketplace";

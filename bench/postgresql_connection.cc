@@ -40,7 +40,7 @@ class PostgresqlConnection final : public SqlConnection, private io::EpollLoop::
         fmt::format("postgresql://{}/{}", address, database.empty() ? "postgres" : database);
     const char* const keywords[] = {"dbname", "user", "password", "sslmode", nullptr};
     const char* const values[] = {uri.c_str(), options_.user.c_str(), options_.password.c_str(),
-                                  options_.uses_tls ? "require" : "disable", nullptr};
+                                  "disable", nullptr};
     connection_ = PQconnectdbParams(keywords, values, 1);
     if (!IsOpen()) return MakeConnectionError();
     PQsetNoticeProcessor(

@@ -149,7 +149,8 @@ class Machine:
     def make_client_command(self, action: str, *arguments: str) -> list[str]:
         """Returns a command of twinleaf-bench that connects to this machine's aggregator."""
         return [
-            *(TWINLEAF_BENCH, "marketplace", action, "--tls"),
+            *(TWINLEAF_BENCH, "marketplace", action),
+            f"--tls-ca={self.credentials_directory}/server.pem",
             f"--hosts={self.mysql_addresses[self.index]}",
             f"--reconnect-hosts={','.join(self.mysql_addresses)}",
             f"--password={(self.credentials_directory / 'root-password').read_text()}",

@@ -126,6 +126,8 @@ def run_clients(machine: Machine, run: Run) -> dict[str, Any] | None:
     )
     # Wrong answers fail the program, but its report is still needed.
     result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
+    if not result.stdout:
+        raise RuntimeError(f"twinleaf-bench exited with {result.returncode} and without a report")
     return dict(json.loads(result.stdout), exit_code=result.returncode)
 
 
