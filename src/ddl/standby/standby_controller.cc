@@ -32,7 +32,11 @@ constexpr size_t kMaxConcurrentTaskCount = 1024;
 
 StandbyController::StandbyController(const Resources& resources, CatalogStore& store,
                                      jobs::TaskService& tasks)
-    : resources_(resources), store_(store), tasks_(tasks) {
+    : resources_(resources),
+      store_(store),
+      tasks_(tasks),
+      reached_wall_time_(archive::CountMicroseconds(resources.environment.clock->GetWallTime())),
+      status_time_(resources.environment.clock->GetMonotonicTime()) {
   timer_.StartPeriodic(kRoundPeriod, [this] { HandleTick(); });
 }
 
@@ -49,7 +53,6 @@ void StandbyController::HandleTick() {
     reached_wall_time_ = now;
     status_time_ = clock.GetMonotonicTime();
   } else if (fibers_.size() == 0) {
-    if (reached_wall_time_ == 0) reached_wall_time_ = now;
     fibers_.Start([this] { RecordStatus(RunRound()); });
   }
   if (resources_.report_standby_lag) {

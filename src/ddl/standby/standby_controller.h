@@ -42,8 +42,8 @@ class StandbyController {
   jobs::TaskService& tasks_;
   // By partition. Empty unless all tasks since the last fence have succeeded.
   std::vector<StandbyProgress> progress_;
-  uint64_t reached_wall_time_ = 0;  // Of the last point that all partitions are known to have.
-  MonotonicTime status_time_;       // Of the last success or stored error.
+  uint64_t reached_wall_time_;  // Of the last point that all partitions are known to have.
+  MonotonicTime status_time_;   // Of the last success or stored error.
   io::Timer timer_{resources_.environment.loop};
   io::FiberGroup fibers_{resources_.environment.loop};
 };

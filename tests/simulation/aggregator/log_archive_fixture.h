@@ -102,11 +102,18 @@ class LogArchiveFixture : public ClusterFixture {
     return paths;
   }
 
+  // Afterwards, the archive also has the log of all earlier statements.
   void WaitForBaseCopies() {
     ASSERT_TRUE(cluster_->WaitUntil([this] {
       return ListArchiveFiles("/copy-").size() == cluster_->options().partition_count;
     }));
-    cluster_->RunFor(std::chrono::milliseconds(100));
+    cluster_->RunFor(std::chrono::milliseconds(1100));
+  }
+
+  void DeleteBaseCopies() {
+    for (const std::string& path : ListArchiveFiles("/copy-")) {
+      ASSERT_EQ(bucket_->RemoveFile(path), OkStatus());
+    }
   }
 
   void ExpectConsistentEntries(int aggregator_index) {

@@ -222,7 +222,7 @@ TEST_F(PairRestoreTest, StaleCopyGetsTheWitnessedWritesOfItsLostPartner) {
 
 TEST_F(PairRestoreTest, IsRefusedWithoutABaseCopy) {
   StartBank();
-  ASSERT_EQ(ListArchiveFiles("/copy-").size(), 0);
+  DeleteBaseCopies();
   LosePair();
   EXPECT_THAT(Query(MakeForceStatement()), HasSubstr("no running leaf has a copy of partition"));
 }

@@ -43,7 +43,11 @@ class StandbyTest : public LogArchiveFixture {
   // Replaces the other cluster with a new one, and switches to it.
   void SwitchToNewCluster() {
     SwitchCluster();
-    ClusterFixture::TearDown();
+    client_.reset();
+    if (cluster_ != nullptr) {
+      EXPECT_THAT(cluster_->violations(), testing::IsEmpty());
+    }
+    cluster_.reset();
     ++options_.seed;
     options_.server.storage.s3_disk = bucket_;
     cluster_ = std::make_unique<simulation::SimulatedCluster>(options_);
@@ -150,12 +154,14 @@ TEST_F(StandbyTest, FollowsFailuresAndMovesOfBothClustersAndLosesOnlyTheLastSeco
 }
 
 TEST_F(StandbyTest, ConcurrentIncrementsAreCutInCommitOrder) {
-  StartArchivedCluster(options_);
+  options_.server.storage.s3_disk = bucket_;
+  StartSqlCluster(options_);
   CreateBank();
   // The decisions of the transfers overtake each other, also while the base copies are taken.
   cluster_->fabric().SetLatency(100us, 20ms);
   StartTransfers(1ms, /*client_count=*/16);
-  cluster_->RunFor(12s);
+  Execute("SET GLOBAL log_archive = 's3://bucket/log'");
+  cluster_->RunFor(11s);
   StopTransfers();
   options_.aggregator_count = 1;
   int promotion_count = 0;
@@ -216,7 +222,7 @@ TEST_F(StandbyTest, InterruptedCopiesAndPassesContinue) {
     return state.ok() ? FenceStandbyTasks(resources, *state).status() : OkStatus();
   };
   cluster_->fabric().SetLatency(2ms, 3ms);
-  while (ddl::IsStandby(GetState().catalog()) && cluster_->now() < 20s) {
+  while (ddl::IsStandby(GetState().catalog()) && cluster_->now() < 10s) {
     cluster_->RunFor(100ms);
     cluster_->RunClient(cluster_->GetAggregator(0), fence_tasks).IgnoreError();
   }
@@ -357,6 +363,7 @@ TEST_F(StandbyTest, UnsuitableClustersAndStatementsAreRefused) {
   StartArchivedCluster(options_);
   EXPECT_THAT(Query(kStartStatement), HasSubstr("its own standby"));
   EXPECT_THAT(Query("PROMOTE STANDBY"), HasSubstr("is not a standby"));
+  DeleteBaseCopies();
   SwitchToNewStandby();
   EXPECT_THAT(Query("CREATE DATABASE d"), StartsWith("ERROR 1836"));
   EXPECT_THAT(Query("START STANDBY FROM 's3://bucket/other'"), HasSubstr("is not a log archive"));
