@@ -1,4 +1,4 @@
-"""Measures 40 aggregators, 200 leaves and 3,200 partitions on one machine.
+"""Measures many nodes on one machine: by default 40 aggregators, 200 leaves and 3,200 partitions.
 
 Run `/usr/bin/python3 -m bench.full_topology` from the repository's root.
 """
@@ -14,7 +14,7 @@ from pathlib import Path
 from bench.process_statistics import read_cpu_seconds, read_memory_bytes
 from tests.cluster.harness import Cluster, Marketplace, query
 
-IDLE_CONNECTION_COUNT = 100_000
+IDLE_CONNECTIONS_PER_AGGREGATOR = 2500
 FAN_OUT_COUNT = 100
 
 
@@ -46,11 +46,12 @@ class Benchmark:
 
     def measure_connections(self) -> None:
         size_before = self._sum_memory("RssAnon", "aggregator")
-        arguments = [f"--connections={IDLE_CONNECTION_COUNT}", "--rate=100", "--dashboard-rate=0"]
+        count = IDLE_CONNECTIONS_PER_AGGREGATOR * self._options.aggregators
+        arguments = [f"--connections={count}", "--rate=100", "--dashboard-rate=0"]
         run = self._marketplace.start_run(*arguments, "--duration=1")
-        size = (self._sum_memory("RssAnon", "aggregator") - size_before) / IDLE_CONNECTION_COUNT
+        size = (self._sum_memory("RssAnon", "aggregator") - size_before) / count
         self._marketplace.finish_run(run)
-        print(f"{IDLE_CONNECTION_COUNT} connections: {size / 1024:.1f} KiB each")
+        print(f"{count} connections: {size / 1024:.1f} KiB each")
 
     def measure_fan_out(self) -> None:
         milliseconds = []
@@ -94,6 +95,8 @@ class Benchmark:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--aggregators", type=int, default=40)
+    parser.add_argument("--leaves", type=int, default=200)
     parser.add_argument("--rates", type=int, nargs="+", default=[50_000, 100_000, 150_000])
     parser.add_argument("--connections", type=int, default=25_000)
     parser.add_argument("--checkout-zipf", type=float, default=0.8)
@@ -107,7 +110,9 @@ def main() -> None:
     start_time = time.monotonic()
     with (
         tempfile.TemporaryDirectory(dir=options.directory) as directory,
-        Cluster(Path(directory), options.port, aggregators=40, leaves=200) as cluster,
+        Cluster(
+            Path(directory), options.port, options.aggregators, leaves=options.leaves
+        ) as cluster,
     ):
         print(f"start: {time.monotonic() - start_time:.1f} s")
         benchmark = Benchmark(cluster, options)

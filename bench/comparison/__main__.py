@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import logging
 import os
+import re
 import statistics
 import tempfile
 from collections import defaultdict
@@ -18,22 +19,22 @@ from itertools import repeat
 from pathlib import Path
 
 from bench.comparison.systems import Mariadb, Mysql, Postgresql, System, Twinleaf, wait_until_idle
-from bench.comparison.workloads import WORKLOADS, Measurement, Workload
+from bench.comparison.workloads import CALLS, WORKLOADS, Measurement, Workload
 from bench.file_cache import evict_files
 
 PEERS: dict[str, type[System]] = {"postgresql": Postgresql, "mariadb": Mariadb, "mysql": Mysql}
 # "previous" runs --previous-program. "_leaf_down" kills one leaf after the data has been loaded.
-SYSTEMS = (
-    *("twinleaf", "twinleaf_leaf_down", "twinleaf_one_leaf_thread"),
-    *("previous", "previous_leaf_down"),
-    *PEERS,
-)
+SYSTEMS = ("twinleaf", "twinleaf_leaf_down", "previous", "previous_leaf_down", *PEERS)
+SYSTEM_SYNTAX = "NAME[/AGGREGATOR_THREADS+LEAF_THREADS][:CONNECTION_COUNT...]"
 
 
 def parse_system(text: str) -> tuple[str, list[int]]:
+    """Returns the name, with its thread counts, and the connection counts."""
+    if not re.fullmatch(rf"({'|'.join(SYSTEMS)})(/\d+\+\d+)?(:\d+)*", text):
+        raise argparse.ArgumentTypeError(
+            f"'{text}' is not {SYSTEM_SYNTAX} with one of {', '.join(SYSTEMS)}"
+        )
     name, *connection_counts = text.split(":")
-    if name not in SYSTEMS:
-        raise argparse.ArgumentTypeError(f"'{name}' is not one of {', '.join(SYSTEMS)}")
     return name, [int(count) for count in connection_counts]
 
 
@@ -47,11 +48,21 @@ def parse_options() -> argparse.Namespace:
         nargs="+",
         type=parse_system,
         default=[parse_system(name) for name in ("twinleaf", "postgresql", "mariadb")],
-        metavar="NAME[:CONNECTION_COUNT...]",
-        help=f"of {', '.join(SYSTEMS)}; the counts override --connection-counts",
+        metavar=SYSTEM_SYNTAX,
+        help=f"of {', '.join(SYSTEMS)}; the counts override the options below",
     )
     add("--previous-program", help="the `twinleaf` program of another build")
-    add("--workloads", nargs="+", choices=list(WORKLOADS), default=list(WORKLOADS))
+    add(
+        "--workloads",
+        nargs="+",
+        choices=[*WORKLOADS, "calls"],
+        default=[name for name in WORKLOADS if name != "tpcc"],
+        help="`calls` selects all workloads of calls.lua",
+    )
+    add("--text", action="store_true", help="send sysbench's statements as text, not prepared")
+    add("--tls", action="store_true", help="encrypt sysbench's connections")
+    add("--tpcc-directory", help="a checkout of github.com/Percona-Lab/sysbench-tpcc")
+    add("--warehouses", type=int, default=16, help="of tpcc")
     add("--repeats", type=int, default=3, help="runs of each workload on each system")
     add("--duration", type=int, default=10, help="seconds per run")
     add(
@@ -77,19 +88,23 @@ def parse_options() -> argparse.Namespace:
     }
     if not options.previous_program and any("previous" in name for name in options.systems):
         parser.error("the systems previous and previous_leaf_down need --previous-program")
+    if "tpcc" in options.workloads and not options.tpcc_directory:
+        parser.error("the workload tpcc needs --tpcc-directory")
+    if "calls" in options.workloads:
+        options.workloads.remove("calls")
+        options.workloads += CALLS
     return options
 
 
 def create_system(name: str, index: int, options: argparse.Namespace) -> System:
-    directory = Path(options.directory) / name
+    directory = Path(options.directory) / name.replace("/", "-")
     directory.mkdir()
     port = options.port + 100 * index
     if name in PEERS:
         return PEERS[name](directory, port, options.memory_mebibytes)
-    leaf_threads = 1 if name.endswith("_one_leaf_thread") else options.leaf_threads
-    system = Twinleaf(
-        directory, port, options.memory_mebibytes, options.aggregator_threads, leaf_threads
-    )
+    thread_counts = name.partition("/")[2] or f"{options.aggregator_threads}+{options.leaf_threads}"
+    aggregator_threads, leaf_threads = map(int, thread_counts.split("+"))
+    system = Twinleaf(directory, port, options.memory_mebibytes, aggregator_threads, leaf_threads)
     if name.startswith("previous"):
         system.cluster.program = options.previous_program
     return system
@@ -100,7 +115,11 @@ def format_result(workload: str, system: str, measurements: list[Measurement]) -
     cpu = statistics.median(measurement.cpu_microseconds for measurement in measurements)
     spread = f" ({min(rates):.0f}-{max(rates):.0f})" if len(rates) > 1 else ""
     cpu_text = f"{cpu:.2f}" if cpu < 10 else f"{cpu:.0f}"
-    return f"{workload} {system} {statistics.median(rates):.0f}/s{spread} {cpu_text} us"
+    text = f"{workload} {system} {statistics.median(rates):.0f}/s{spread} {cpu_text} us"
+    for kind in measurements[0].median_milliseconds:
+        values = (f"{run.median_milliseconds[kind]:.2f}" for run in measurements)
+        text += f", {kind} p50 {'/'.join(values)} ms"
+    return text
 
 
 def measure_workload(
@@ -132,7 +151,7 @@ def run_comparison(systems: dict[str, System], options: argparse.Namespace) -> N
         with ThreadPoolExecutor() as executor:
             list(executor.map(workload.prepare, systems.values(), repeat(options)))
     for name, system in systems.items():
-        if name.endswith("_leaf_down") and isinstance(system, Twinleaf):
+        if "_leaf_down" in name and isinstance(system, Twinleaf):
             system.kill_leaf()
     for workload_name, workload in workloads.items():
         for (name, count), measurements in measure_workload(workload, systems, options).items():
@@ -152,6 +171,8 @@ def main() -> None:
         systems = {name: create_system(name, i, options) for i, name in enumerate(options.systems)}
         os.sched_setaffinity(0, cores[: options.server_cores])
         for system in systems.values():
+            if options.tls:
+                system.enable_tls()
             stack.callback(system.stop)
             system.start()
         os.sched_setaffinity(0, cores[options.server_cores :] or cores)

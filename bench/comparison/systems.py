@@ -31,7 +31,20 @@ class System(ABC):
         self.memory_mebibytes = memory_mebibytes
         self.directory = directory
         self.ports = [port]
+        self.uses_tls = False
+        self.tls_directory = directory.with_name(f"{directory.name}-tls")
+        # The server uses the same files as sysbench, which needs these names.
+        self._certificate_path = self.tls_directory / "client-cert.pem"
+        self._key_path = self.tls_directory / "client-key.pem"
         self._processes: list[subprocess.Popen[bytes]] = []
+
+    def enable_tls(self) -> None:
+        """Must precede start(). sysbench must then run in `tls_directory`."""
+        self.uses_tls = True
+        self.tls_directory.mkdir()
+        command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost".split()
+        run_program(*command, "-keyout", self._key_path, "-out", self._certificate_path)
+        shutil.copy(self._certificate_path, self.tls_directory / "cacert.pem")
 
     @abstractmethod
     def start(self) -> None: ...
@@ -66,6 +79,8 @@ class System(ABC):
         ports = ",".join(map(str, self.ports))
         options = {"host": HOST, "port": ports, "user": self.user, "db": database}
         driver = "pgsql" if self.dialect == "postgresql" else "mysql"
+        if self.uses_tls and driver == "mysql":
+            options["ssl"] = "on"
         return [f"--db-driver={driver}", *(f"--{driver}-{n}={v}" for n, v in options.items())]
 
     def _spawn(self, *command: object, user: str | None = None) -> None:
@@ -133,6 +148,12 @@ class Twinleaf(System):
         """Starts the cluster, or the leaf that kill_leaf() has killed."""
         if "leaf-1" in self._node_names:
             self.cluster.start()
+            if self.uses_tls:
+                self.cluster.relaunch_node(
+                    "aggregator-0",
+                    [f"--tls-certificate={self._certificate_path}", f"--tls-key={self._key_path}"],
+                )
+                self._wait_for_result("SELECT 1", "1")
             return
         self.cluster.start_node("leaf-1")
         self._node_names.append("leaf-1")
@@ -167,6 +188,10 @@ class Postgresql(System):
         programs = POSTGRESQL_PROGRAM_DIRECTORY
         primary, standby = self.directory / "primary", self.directory / "standby"
         settings = [f"--{setting}" for setting in (*self.SETTINGS, "unix_socket_directories=")]
+        if self.uses_tls:
+            shutil.chown(self._key_path, owner or os.geteuid())
+            settings += ["--ssl=on", f"--ssl_cert_file={self._certificate_path}"]
+            settings += [f"--ssl_key_file={self._key_path}"]
         server = [programs / "postgres", "-h", HOST, "-B", f"{self.memory_mebibytes}MB", *settings]
         run_program(programs / "initdb", "-U", self.user, "--locale=C", primary, user=owner)
         self._spawn(*server, "-D", primary, "-p", port, "--synchronous_standby_names=*", user=owner)
@@ -207,6 +232,8 @@ class SemiSynchronousPair(System):
             run_program(*install.split(), *paths)
             options = f"{server} {self.COMMON_OPTIONS} {role_options} --server-id={index + 1}"
             options += f" --innodb-buffer-pool-size={self.memory_mebibytes}M"
+            if self.uses_tls:
+                options += f" --ssl-cert={self._certificate_path} --ssl-key={self._key_path}"
             self._spawn(*options.split(), *paths, f"--port={port}")
             self._wait_for_result("SELECT 1", "1", port)
         self.run_sql(follow, port=self.ports[0] + 1)
@@ -229,12 +256,13 @@ class Mariadb(SemiSynchronousPair):
 
 
 class Mysql(SemiSynchronousPair):
-    """Needs MySQL 9's mysqld on PATH, from conda-forge for example."""
+    """Needs the mysqld of MySQL 8.4 or 9 on PATH, from conda-forge for example."""
 
     def start(self) -> None:
         self._start_pair(
             "mysqld --no-defaults --initialize-insecure --user=root",
-            "mysqld --no-defaults --mysqlx=OFF --tls-version= --innodb-redo-log-capacity=2G",
+            "mysqld --no-defaults --mysqlx=OFF --innodb-redo-log-capacity=2G"
+            + ("" if self.uses_tls else " --tls-version="),
             (
                 "--plugin-load-add=semisync_source.so --rpl-semi-sync-source-enabled "
                 f"--rpl-semi-sync-source-timeout={self.TIMEOUT_MILLISECONDS}",

@@ -10,7 +10,7 @@ import random
 import re
 import time
 from abc import ABC, abstractmethod
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +34,8 @@ def is_within_limits(report: dict[str, Any]) -> bool:
 class Measurement:
     per_second: float
     cpu_microseconds: float
+    # The median latency of each kind of operation, if the workload reports it.
+    median_milliseconds: dict[str, float] = field(default_factory=dict)
 
 
 class Stopwatch:
@@ -65,44 +67,79 @@ class Workload(ABC):
 
 
 class Sysbench(Workload):
-    """Counts statements, on 1,000,000 rows with Zipf 0.8 keys."""
+    """Runs a sysbench script of this directory, and counts its transactions."""
 
-    database = "sbtest"
-    COUNT_PATTERN = r"queries: +(\d+) +\(([\d.]+)"
+    COUNT_PATTERN = r"transactions: +(\d+) +\(([\d.]+)"
 
-    def __init__(self, script: str, *arguments: str):
-        self._environment = {**os.environ, "SYSBENCH_SCRIPT": script}
-        self._arguments = [Path(__file__).with_name("zipf.lua"), "--table-size=1000000", *arguments]
+    def __init__(self, script: str, *arguments: str, **environment: str):
+        self._command = ["sysbench", Path(__file__).with_name(script), *arguments]
+        self._environment = {**os.environ, **environment}
 
-    def _run(self, system: System, *arguments: str) -> str:
-        options = system.get_sysbench_options(self.database)
+    def _run(self, system: System, options: argparse.Namespace, *arguments: str) -> str:
         return run_program(
-            "sysbench", *self._arguments, *options, *arguments, env=self._environment
+            *self._command,
+            *system.get_sysbench_options(self.database),
+            f"--db-ps-mode={'disable' if options.text else 'auto'}",
+            *arguments,
+            env=self._environment,
+            cwd=system.tls_directory if system.uses_tls else None,
         )
+
+    def _load(self, system: System, options: argparse.Namespace) -> None:
+        self._run(system, options, "prepare")
 
     def prepare(self, system: System, options: argparse.Namespace) -> None:
         system.run_sql(f"CREATE DATABASE {self.database}")
-        self._run(system, "prepare")
+        self._load(system, options)
         system.analyze(self.database)
 
     def measure(self, system: System, options: argparse.Namespace) -> Measurement:
         stopwatch = Stopwatch(system)
         arguments = [f"--threads={options.connections}", f"--time={options.duration}", "run"]
-        match = re.search(self.COUNT_PATTERN, self._run(system, *arguments))
+        match = re.search(self.COUNT_PATTERN, self._run(system, options, *arguments))
         assert match is not None
         return stopwatch.stop(int(match[1]), float(match[2]))
+
+
+class Oltp(Sysbench):
+    """Counts the statements of one of sysbench's scripts, on 1,000,000 rows with Zipf 0.8 keys."""
+
+    database = "sbtest"
+    COUNT_PATTERN = r"queries: +(\d+) +\(([\d.]+)"
+
+    def __init__(self, name: str):
+        super().__init__("zipf.lua", "--table-size=1000000", SYSBENCH_SCRIPT=f"oltp_{name}")
 
 
 class Call(Sysbench):
     """Counts the calls of one function of calls.lua."""
 
     database = "calls"
-    COUNT_PATTERN = r"transactions: +(\d+) +\(([\d.]+)"
 
     def __init__(self, name: str, size: int = 1):
-        self._environment = dict(os.environ)
-        script = Path(__file__).with_name("calls.lua")
-        self._arguments = [script, f"--call={name}", f"--size={size}"]
+        super().__init__("calls.lua", f"--call={name}", f"--size={size}")
+
+
+class Tpcc(Sysbench):
+    """Counts the transactions of sysbench-tpcc, in REPEATABLE READ."""
+
+    database = "tpcc"
+
+    def __init__(self) -> None:
+        super().__init__("sharded_tpcc.lua")
+
+    def _run(self, system: System, options: argparse.Namespace, *arguments: str) -> str:
+        self._environment["LUA_PATH"] = f"{Path(options.tpcc_directory).resolve()}/?.lua"
+        return super()._run(system, options, f"--scale={options.warehouses}", *arguments)
+
+    def _load(self, system: System, options: argparse.Namespace) -> None:
+        command = "create_sharded" if system.dialect == "twinleaf" else "create"
+        self._run(system, options, command)
+        self._run(system, options, f"--threads={options.warehouses}", "load")
+
+    def verify(self, system: System, options: argparse.Namespace) -> None:
+        output = self._run(system, options, f"--threads={options.warehouses}", "check")
+        assert "PASSED" in output and "FAILED" not in output, output
 
 
 class Marketplace(Workload):
@@ -135,7 +172,11 @@ class Marketplace(Workload):
     def measure(self, system: System, options: argparse.Namespace) -> Measurement:
         stopwatch = Stopwatch(system)
         report = self._run(system, options, "run")
-        return stopwatch.stop(report["statement_count"], report["statements_per_second"])
+        measurement = stopwatch.stop(report["statement_count"], report["statements_per_second"])
+        for kind in ("reads", "checkouts"):
+            if report[kind]["count"]:
+                measurement.median_milliseconds[kind] = report[kind]["p50_ms"]
+        return measurement
 
     def verify(self, system: System, options: argparse.Namespace) -> None:
         self._run(system, options, "verify")
@@ -225,24 +266,26 @@ class Dashboard(BulkLoad):
         return measurement
 
 
+OLTP_NAMES = ("point_select", "read_only", "read_write", "write_only", "update_non_index", "insert")
+UNSIZED_CALL_NAMES = ("primary_key", "secondary_index", "unique_index", "prepare", "connect")
+SIZED_CALL_NAMES = (
+    *("range", "in_list", "sort", "group", "join", "subquery", "union", "window"),
+    *("insert", "upsert", "update", "delete_and_insert", "lock"),
+)
+CALLS = {
+    **{name: Call(name) for name in UNSIZED_CALL_NAMES},
+    **{f"{name}_{size}": Call(name, size) for name in SIZED_CALL_NAMES for size in (10, 1000)},
+    "range_100000": Call("range", 100_000),
+}
 WORKLOADS: dict[str, Workload] = {
-    "point_select": Sysbench("oltp_point_select"),
-    "point_select_text": Sysbench("oltp_point_select", "--db-ps-mode=disable"),
-    "read_only": Sysbench("oltp_read_only"),
-    "update_non_index": Sysbench("oltp_update_non_index"),
-    "write_only": Sysbench("oltp_write_only"),
-    "insert": Sysbench("oltp_insert"),
+    **{name: Oltp(name) for name in OLTP_NAMES},
+    "tpcc": Tpcc(),
     "marketplace": Marketplace(),
+    "marketplace_without_dashboards": Marketplace("--dashboard-rate=0"),
     "marketplace_within_limits": MarketplaceWithinLimits(),
     "hot_row": Marketplace("--mix=hot-row"),
     "hot_item": Marketplace("--mix=hot-item"),
     "bulk_load": BulkLoad(),
     "dashboard": Dashboard(),
-    **{f"range_{size}": Call("range_scan", size) for size in (10, 1000, 100_000)},
-    **{f"in_{size}": Call("in_list", size) for size in (10, 1000)},
-    **{f"insert_{size}": Call("insert", size) for size in (10, 1000)},
-    "secondary_index": Call("secondary_index"),
-    "unique_index": Call("unique_index"),
-    "prepare": Call("prepare_execute_close"),
-    "connect": Call("connect"),
+    **CALLS,
 }
