@@ -6,14 +6,18 @@ TEST_WORKERS ?= $(shell echo $$(( $(JOBS) >= 32 ? 6 : $(JOBS) >= 16 ? 2 : 1 )))
 FAULT_WORKERS ?= $(shell echo $$(( $(JOBS) >= 32 ? 4 : $(JOBS) >= 16 ? 2 : 1 )))
 CLUSTER_DIRECTORY ?= build/cluster
 BASE_PORT ?= 3306
+TRAINING_PORT ?= 7900
 
 MARKETPLACE_OPTIONS = --ledger $(CLUSTER_DIRECTORY)/ledger \
   --hosts $(shell seq -s , -f 127.0.0.1:%.0f $(BASE_PORT) $$(( $(BASE_PORT) + 2 )))
 
-.PHONY: build run test test-fast sanitize lint package configure
+.PHONY: build optimized run test test-fast sanitize lint package configure
 
 build: configure
 	cmake --build build/release -j $(JOBS) --target twinleaf twinleaf-bench
+
+optimized: configure
+	scripts/build-optimized $(JOBS) $(TRAINING_PORT)
 
 run: build
 	build/release/twinleaf cluster start --dir $(CLUSTER_DIRECTORY) --base-port $(BASE_PORT)
@@ -45,8 +49,8 @@ lint: configure
 	/usr/bin/python3 scripts/check_documents.py
 	JOBS=$(JOBS) scripts/lint
 
-package: build
-	cpack --config build/release/CPackConfig.cmake -B build/package
+package: optimized
+	cpack --config build/optimized/CPackConfig.cmake -B build/package
 
 configure:
 	scripts/install-packages scripts/build-packages.txt

@@ -39,6 +39,10 @@ extern "C" {
 const char* malloc_conf = "thp:always,metadata_thp:auto";
 }
 
+// Writes the execution profile, which std::_Exit would discard. Only the instrumented program of
+// scripts/build-optimized defines it.
+extern "C" [[gnu::weak]] void __gcov_dump();  // NOLINT: libgcov's name.
+
 namespace twinleaf::cli {
 namespace {
 
@@ -219,6 +223,7 @@ class Process {
   [[noreturn]] static void ExitProcess() {
     spdlog::info("stopped");
     spdlog::default_logger()->flush();
+    if (__gcov_dump != nullptr) __gcov_dump();
     std::_Exit(EXIT_SUCCESS);
   }
 
