@@ -109,20 +109,26 @@ const UnicodeVersion& GetUnicodeVersion(Weighting weighting) {
   return versions[weighting >= kUca900 ? 2 : weighting == kUca520 ? 1 : 0];
 }
 
+// Appends the one-byte weights of up to 128 leading ASCII characters, and returns their count.
+// Stops before a character that has `excluded_weight`.
+inline size_t AppendShortWeights(std::string_view text, const WeightTable& table,
+                                 std::string* output, uint8_t excluded_weight = 0) {
+  char run[128];
+  size_t size = 0;
+  for (const char byte : text.substr(0, sizeof(run))) {
+    const uint8_t weight = table.GetShortWeight(byte);
+    if (weight == 0 || weight == excluded_weight) break;
+    run[size++] = static_cast<char>(weight);
+  }
+  if (size > 0) output->append(run, size);
+  return size;
+}
+
 // This function and the next may stop once `*output` has more than `max_size` bytes.
 void AppendWeights(std::string_view text, const WeightTable& table, std::string* output,
                    size_t max_size = SIZE_MAX) {
   for (size_t offset = 0; offset < text.size() && output->size() <= max_size;) {
-    char run[128];
-    size_t size = 0;
-    for (const char byte : text.substr(offset, sizeof(run))) {
-      const uint8_t weight = table.GetShortWeight(byte);
-      if (weight == 0) break;
-      run[size++] = static_cast<char>(weight);
-    }
-    offset += size;
-
-    output->append(run, size);
+    offset += AppendShortWeights(text.substr(offset), table, output);
     if (offset < text.size()) output->append(table.ReadWeight(text, &offset));
   }
 }
@@ -143,6 +149,7 @@ void AppendPaddedWeights(std::string_view text, const WeightTable& table, std::s
         output->append(space).push_back(weight < space ? kRestIsLower : kRestIsHigher);
       }
       output->append(weight);
+      offset += AppendShortWeights(text.substr(offset), table, output, table.GetShortWeight(' '));
       if (output->size() > max_size) return;
     }
   }
