@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kSlotsPerKey = 3;
 
 constexpr size_t kMissesPerCacheResize = 128;
+// With fewer repetitions of its keys, filling the cache costs more than its hits save.
+constexpr size_t kMinLookupsPerKey = 4;
 constexpr size_t kCacheEntriesPerKey = 8;
 constexpr size_t kMaxCacheEntryCount = 2048;
 // Bounds the memory that the cache keeps alive.
@@ -49,7 +51,7 @@ size_t KeyIndex::InsertScalar(int64_t scalar) {
 
 size_t KeyIndex::LookUpInCache(RowView row, bool should_insert) {
   if (cached_indexes_.empty()) {
-    if (++miss_count_ == kMissesPerCacheResize) ResizeCache();
+    if (++miss_count_ % kMissesPerCacheResize == 0) ResizeCache();
     return LookUpEncodedKey(row, should_insert);
   }
   uint64_t hash = 0;
@@ -67,7 +69,7 @@ size_t KeyIndex::LookUpInCache(RowView row, bool should_insert) {
     cached_indexes_[entry] = index;
     for (size_t i = 0; i < parts_.size(); ++i) cached[i] = row[parts_[i].slot];
   }
-  if (++miss_count_ == kMissesPerCacheResize) ResizeCache();
+  if (++miss_count_ % kMissesPerCacheResize == 0) ResizeCache();
   return index;
 }
 
@@ -109,8 +111,8 @@ size_t KeyIndex::LookUpEncodedKey(RowView row, bool should_insert) {
 }
 
 void KeyIndex::ResizeCache() {
-  miss_count_ = 0;
   const size_t key_count = encoded_indexes_.size();
+  if (cached_indexes_.empty() && miss_count_ < kMinLookupsPerKey * key_count) return;
   // With more keys than entries, most lookups would pay for the cache and miss.
   const size_t entry_count =
       key_count == 0 || key_count > kMaxCacheEntryCount

@@ -112,7 +112,7 @@ class KeyIndex {
   absl::flat_hash_map<int64_t, size_t> scalar_indexes_;
   absl::flat_hash_map<std::string, size_t> encoded_indexes_;
   std::string key_;
-  // The lookups of encoded keys since the cache was last sized.
+  // The lookups that had to encode their key.
   size_t miss_count_ = 0;
   // The size is zero or a power of two.
   std::vector<size_t> cached_indexes_;
