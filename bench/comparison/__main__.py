@@ -26,6 +26,8 @@ PEERS: dict[str, type[System]] = {"postgresql": Postgresql, "mariadb": Mariadb, 
 # "previous" runs --previous-program. "_leaf_down" kills one leaf after the data has been loaded.
 SYSTEMS = ("twinleaf", "twinleaf_leaf_down", "previous", "previous_leaf_down", *PEERS)
 SYSTEM_SYNTAX = "NAME[/AGGREGATOR_THREADS+LEAF_THREADS][:CONNECTION_COUNT...]"
+# The batches of 256 connections exceed the memory limit of a leaf with 512 MiB.
+LOAD_CONNECTION_COUNT = 32
 
 
 def parse_system(text: str) -> tuple[str, list[int]]:
@@ -146,7 +148,7 @@ def measure_workload(
 def run_comparison(systems: dict[str, System], options: argparse.Namespace) -> None:
     workloads = {name: WORKLOADS[name] for name in options.workloads}
     owners = {workload.database: workload for workload in workloads.values()}.values()
-    options.connections = options.connection_counts[0]
+    options.connections = LOAD_CONNECTION_COUNT
     for workload in owners:
         with ThreadPoolExecutor() as executor:
             list(executor.map(workload.prepare, systems.values(), repeat(options)))
