@@ -49,8 +49,8 @@ lint: configure
 	/usr/bin/python3 scripts/check_documents.py
 	JOBS=$(JOBS) scripts/lint
 
-package: optimized
-	cpack --config build/optimized/CPackConfig.cmake -B build/package
+package: build
+	cpack --config build/release/CPackConfig.cmake -B build/package
 
 configure:
 	scripts/install-packages scripts/build-packages.txt
