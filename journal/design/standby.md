@@ -20,6 +20,12 @@ Only the chosen designs were built, so the rejections rest on these arguments an
 The price of recovery points is that a source without a quorum of voters records none, although it still accepts writes. A standby
 serves no reads, because its partitions are consistent only between two rounds.
 
+## Numbers
+
+On a busy machine with 10,000 statements a second, three losses of the source cost 0.84, 1.59 and 1.17 s of writes, and the standby served
+after 0.33, 0.63 and 0.87 s. With the bucket 80 ms from the standby instead of the source, the lag rose from about 2 s to 5.7 s, because
+a round makes its requests in several dependent steps. The loss stayed at 1.0 s, and the promotion took 1.7 s.
+
 ## What failed
 
 - At first only the master recorded points. With manual elections, the standby would have stopped for as long as the operator waits.

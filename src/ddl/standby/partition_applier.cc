@@ -9,9 +9,11 @@
 #include <string>
 #include <vector>
 
+#include "access/key_class.h"
 #include "archive/base_copy.h"
 #include "archive/range_reader.h"
 #include "base/errors.h"
+#include "catalog/table.h"
 #include "ddl/load/load_stage_client.h"
 #include "ddl/schema_change_log.h"
 #include "ddl/standby/apply_batch.h"
@@ -31,10 +33,11 @@ constexpr int kMaxRunningTaskCount = 16;
 constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(10);
 constexpr uint32_t kMaxDeletedRowCount = 4096;
 
-// The other keys belong to the source's binary log, and to its undecided large transactions.
+// The other keys belong to the source's undecided large transactions, temporary tables and change
+// log. The prefix of the last is above that of all temporary tables.
 bool IsCopied(std::string_view key) {
-  return !key.starts_with(topology::kChangeLogKeyPrefix) &&
-         (!key.starts_with(access::kLoadKeyPrefix) || !access::GetLoadRange(0).Contains(key));
+  if (key.starts_with(access::kLoadKeyPrefix)) return !access::GetLoadRange(0).Contains(key);
+  return access::GetStorageId(key) < catalog::kFirstTemporaryId;
 }
 
 class PartitionApplier {
@@ -177,6 +180,7 @@ class PartitionApplier {
     // The logged rows of counters can include increments above `pass_timestamp`.
     if (!record.counter_rows.empty()) {
       storage::VisitMutations(record.increments, [&](const Mutation& operand) {
+        if (!IsCopied(operand.key)) return;
         status.Update(batch_.AddIncrement(operand.key, transaction::DecodeOperand(operand.value)));
       });
     }

@@ -11,9 +11,10 @@
 namespace twinleaf::ddl {
 namespace {
 
-// The settings of the source's own logs, and the variables that stop its writes for a switchover.
-constexpr std::string_view kSourceOnlyKeys[] = {"change_log", "log_archive", "variable/read_only",
-                                                "variable/super_read_only"};
+// The state of the source's own logs and sessions, and the variables that stop its writes for a
+// switchover.
+constexpr std::string_view kSourceOnlyKeys[] = {"change_log", "log_archive", "temporary_ids",
+                                                "variable/read_only", "variable/super_read_only"};
 
 // The standby has the rows of such jobs, but does not record the changes of rows for them.
 Status RollBackReversibleJobs(topology::CatalogState& state, WallTime now) {

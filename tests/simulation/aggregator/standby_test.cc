@@ -240,6 +240,7 @@ TEST_F(StandbyTest, AccountsSequencesAndViewsContinue) {
   const std::string deleted_id = Query("SELECT MAX(id) FROM t");
   Execute("DELETE FROM t WHERE a = 2");
   for (int i = 0; i < 20; ++i) Execute(fmt::format("CREATE OR REPLACE VIEW v AS SELECT {}", i));
+  Execute("CREATE TEMPORARY TABLE scratch AS SELECT * FROM t");
   Execute("CREATE USER clerk IDENTIFIED BY 'secret'");
   Execute("GRANT SELECT ON shop.* TO clerk");
   Execute("ALTER USER root IDENTIFIED BY 'other'");
@@ -248,6 +249,7 @@ TEST_F(StandbyTest, AccountsSequencesAndViewsContinue) {
   cluster_->RunFor(6s);
   SwitchToNewStandby();
   PromoteStandby();
+  ExpectConsistentEntries(0);
   Execute("INSERT INTO t (a) SELECT 3 FROM t");
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t WHERE id > " + deleted_id), "8");
   EXPECT_EQ(Query("SELECT * FROM m ORDER BY a"), "1,8;3,8");
