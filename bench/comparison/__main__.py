@@ -27,7 +27,7 @@ PEERS: dict[str, type[System]] = {"postgresql": Postgresql, "mariadb": Mariadb, 
 SYSTEMS = ("twinleaf", "twinleaf_leaf_down", "previous", "previous_leaf_down", *PEERS)
 SYSTEM_SYNTAX = "NAME[/AGGREGATOR_THREADS+LEAF_THREADS][:CONNECTION_COUNT...]"
 # The batches of 256 connections exceed the memory limit of a leaf with 512 MiB.
-LOAD_CONNECTION_COUNT = 32
+LOAD_CONNECTION_COUNT = 16
 
 
 def parse_system(text: str) -> tuple[str, list[int]]:
