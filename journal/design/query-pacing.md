@@ -26,8 +26,9 @@ The first 2 ms of a query are free, so that a short scan never queues behind rep
 
 - At first every part of a scan had those 2 ms. With batches, a report of 30 ms in 16 parts never became long, and eight such connections took about 1.4 cores instead of 0.8.
   The parts on one leaf thread now divide the time.
-- The least share first needed 1,000 point requests a second for each thread. A workload that reports had already slowed fell below that, which gave the reports more.
+- An aggregator thread first gave reports 6% from 400 short statements a second on, when it is still almost idle. Eight large sorts beside 1,000 statements a second then
+  exceeded their clients' timeout in the fault scenario `heavy-sorts`. Its share now reaches the minimum at 6,000 a second.
 
 ## Costs
 
-A report that merges many groups on a busy aggregator thread gets 6% of it, even if the thread is otherwise mostly idle. The share of a leaf does not grow with spare cores.
+A report that merges many groups on a busy aggregator thread gets 8% of it, even if the thread has idle time. The share of a leaf does not grow with spare cores.

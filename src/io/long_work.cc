@@ -13,7 +13,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSliceDuration = 500us;
 constexpr size_t kSlicesPerIteration = 2;
-constexpr double kMinQueryShare = 0.06;
+// A thread that reports share with short statements delays those by one slice at most, so reports
+// may use much of its idle time.
+constexpr QueryPacer::Options kQueryPacing{
+    .full_requests_per_second = 6000, .min_share = 0.08, .max_share = 0.9};
 constexpr Duration kInterruptCheckPeriod = 20ms;
 
 constexpr Duration kMemoryPollPeriod = 5ms;
@@ -23,7 +26,7 @@ constexpr int kMaxPollCount = 30s / kMemoryPollPeriod;
 }  // namespace
 
 LongWorkScheduler::LongWorkScheduler(const Environment& environment)
-    : environment_(environment), query_pacer_(/*thread_count=*/1, kMinQueryShare) {}
+    : environment_(environment), query_pacer_(kQueryPacing) {}
 
 uint64_t LongWorkScheduler::GetTaskNumber() {
   if (!std::exchange(is_task_watched_, true)) {

@@ -12,7 +12,7 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kWindowDuration = std::chrono::milliseconds(100);
 // A query that resumes late, as after any timer, may make up for this much.
 constexpr Duration kMaxCredit = std::chrono::microseconds(500);
-constexpr double kMinLoad = 1.0 / 8;
+constexpr double kMinRequestsPerSecond = 50;
 constexpr Duration kSliceDuration = std::chrono::microseconds(100);
 // A query that takes longer between two calls has waited for the disk or for a core.
 constexpr Duration kMaxRunDuration = std::chrono::microseconds(500);
@@ -21,18 +21,22 @@ constexpr Duration kMaxRunDuration = std::chrono::microseconds(500);
 
 Duration QueryPacer::EndTimeSlice(MonotonicTime now, Duration slice_duration,
                                   Duration* query_duration) {
-  const bool was_long = *query_duration >= max_short_duration_;
+  const Duration max_short_duration = kMaxShortQueryDuration / options_.part_count;
+  const bool was_long = *query_duration >= max_short_duration;
   *query_duration += slice_duration;
-  if (*query_duration < max_short_duration_) return {};
+  if (*query_duration < max_short_duration) return {};
 
   const std::lock_guard lock(mutex_);
   if (const Seconds window = now - window_start_time_; window >= kWindowDuration) {
     const auto request_count = static_cast<double>(request_count_.exchange(0));
-    load_ = std::min(request_count / window.count() / thread_count_ / kFullRequestsPerSecond, 1.0);
+    requests_per_second_ = request_count / window.count() / options_.thread_count;
     window_start_time_ = now;
   }
-  if (load_ < kMinLoad) return {};
-  const double core_count = thread_count_ * min_share_ / load_;
+  if (requests_per_second_ < kMinRequestsPerSecond) return {};
+  const double share =
+      options_.min_share * options_.full_requests_per_second / requests_per_second_;
+  const double core_count =
+      options_.thread_count * std::clamp(share, options_.min_share, options_.max_share);
   const Duration cost = was_long ? slice_duration : *query_duration;
   resume_time_ = std::max(resume_time_, now - std::max(cost, kMaxCredit)) +
                  std::chrono::round<Duration>(cost / core_count);

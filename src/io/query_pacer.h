@@ -16,18 +16,22 @@ namespace twinleaf::io {
 // reads no clock. See journal/design/query-pacing.md.
 class QueryPacer {
  public:
-  // From this rate for each thread, long queries get their least share. It grows in inverse
-  // proportion below that, and has no limit below an eighth of it.
-  static constexpr double kFullRequestsPerSecond = 400;
   // A query is long once it has run for this time.
   static constexpr Duration kMaxShortQueryDuration = std::chrono::milliseconds(2);
 
-  // Long queries always get `min_share` of a core for each of the `thread_count` threads. A query
-  // runs in up to `part_count` parts for each thread, which divide kMaxShortQueryDuration.
-  QueryPacer(size_t thread_count, double min_share, uint32_t part_count = 1)
-      : thread_count_(static_cast<double>(thread_count)),
-        min_share_(min_share),
-        max_short_duration_(kMaxShortQueryDuration / part_count) {}
+  // The shares of a core and the rate are for each thread.
+  struct Options {
+    uint32_t thread_count = 1;
+    // From this rate of short requests on, long queries get `min_share`. Below it, their share
+    // grows in inverse proportion up to `max_share`. A nearly idle node has no limit.
+    double full_requests_per_second = 0;
+    double min_share = 0;
+    double max_share = 1;
+    // A query runs in up to this many parts, which divide kMaxShortQueryDuration.
+    uint32_t part_count = 1;
+  };
+
+  explicit QueryPacer(const Options& options) : options_(options) {}
 
   void CountShortRequests(size_t count) {
     request_count_.fetch_add(count, std::memory_order_relaxed);
@@ -37,14 +41,12 @@ class QueryPacer {
   Duration EndTimeSlice(MonotonicTime now, Duration slice_duration, Duration* query_duration);
 
  private:
-  const double thread_count_;
-  const double min_share_;
-  const Duration max_short_duration_;
+  const Options options_;
   std::atomic<uint64_t> request_count_ = 0;  // Since `window_start_time_`.
   std::mutex mutex_;
   MonotonicTime window_start_time_;
-  double load_ = 0;  // The rate of the previous window over kFullRequestsPerSecond, at most 1.
-  MonotonicTime resume_time_;  // When the share has paid for all slices so far.
+  double requests_per_second_ = 0;  // In the previous window, for each thread.
+  MonotonicTime resume_time_;       // When the share has paid for all slices so far.
 };
 
 // Measures the time for which one query runs, and divides it into time slices.

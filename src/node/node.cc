@@ -17,9 +17,6 @@ namespace {
 
 using Priority = io::Runtime::Priority;
 
-// Of a core, for each shard.
-constexpr double kMinQueryShare = 0.2;
-
 // Leaves a quarter of the default vm.max_map_count for commits and everything else.
 constexpr size_t kMaxLeafFiberCount = 24000;
 
@@ -42,7 +39,11 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
   const uint32_t shard_count = agent_->GetShardCount();
   const uint32_t scan_parallelism = options.engine.scan_parallelism;
   options.engine.query_pacer =
-      std::make_shared<io::QueryPacer>(shard_count, kMinQueryShare, scan_parallelism);
+      std::make_shared<io::QueryPacer>(io::QueryPacer::Options{.thread_count = shard_count,
+                                                               .full_requests_per_second = 800,
+                                                               .min_share = 0.2,
+                                                               .max_share = 2,
+                                                               .part_count = scan_parallelism});
   auto& scan_environments = options.scan_environments;
   for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
     scan_environments.push_back(

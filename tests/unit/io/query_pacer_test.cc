@@ -19,7 +19,7 @@ std::vector<double> MeasureShares(size_t query_count, int requests_per_second) {
     MonotonicTime resume_time;
     Duration duration{};
   };
-  QueryPacer pacer(/*thread_count=*/2, /*min_share=*/0.2);
+  QueryPacer pacer({.thread_count = 2, .full_requests_per_second = 400, .min_share = 0.2});
   std::vector<Query> queries(query_count);
   for (Duration time{}; time < 10s; time += kSlice) {
     if (time % 10ms == 0ms) pacer.CountShortRequests(requests_per_second / 100);
@@ -48,7 +48,7 @@ TEST(QueryPacerTest, ShareGrowsAsTheLoadFalls) {
 }
 
 TEST(QueryPacerTest, QueryPaysForItsStartOnlyOnceItIsLong) {
-  QueryPacer pacer(/*thread_count=*/1, /*min_share=*/0.25);
+  QueryPacer pacer({.full_requests_per_second = 400, .min_share = 0.25});
   pacer.CountShortRequests(5000);
   PacedQuery query;
   MonotonicTime now(1s);
@@ -58,14 +58,14 @@ TEST(QueryPacerTest, QueryPaysForItsStartOnlyOnceItIsLong) {
 }
 
 TEST(QueryPacerTest, PartsOfAQueryDivideItsFreeTime) {
-  QueryPacer pacer(/*thread_count=*/1, /*min_share=*/0.25, /*part_count=*/4);
+  QueryPacer pacer({.full_requests_per_second = 400, .min_share = 0.25, .part_count = 4});
   pacer.CountShortRequests(5000);
   Duration duration{};
   EXPECT_EQ(pacer.EndTimeSlice(MonotonicTime(1s), 500us, &duration), 1500us);
 }
 
 TEST(QueryPacerTest, WaitsDoNotMakeAQueryLong) {
-  QueryPacer pacer(/*thread_count=*/1, /*min_share=*/0.25);
+  QueryPacer pacer({.full_requests_per_second = 400, .min_share = 0.25});
   PacedQuery query;
   for (MonotonicTime now; now < MonotonicTime(10s); now += 1s) {
     query.Resume(now);
