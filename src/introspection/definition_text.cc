@@ -278,8 +278,8 @@ std::string FormatCreateView(const catalog::View& view) {
   return fmt::format(
       "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY DEFINER {}VIEW {} {} AS {}",
       QuoteIdentifier(user), QuoteIdentifier(host),
-      view.materialized_table_id == 0 ? "" : "MATERIALIZED ", QuoteIdentifier(view.name),
-      FormatNames(view.column_names, ","), view.query.text());
+      view.materialized_table_id == 0 ? "" : HideFromMysql("MATERIALIZED") + " ",
+      QuoteIdentifier(view.name), FormatNames(view.column_names, ","), view.query.text());
 }
 
 }  // namespace twinleaf::introspection
