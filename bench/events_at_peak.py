@@ -49,6 +49,8 @@ def wait_for_failback(pair: MarketplacePair) -> None:
 
 
 def restart_survivor(pair: MarketplacePair) -> None:
+    # Of three voters, one that is down and one that has restarted leave no quorum.
+    wait_until(lambda: not pair.cluster.get_node(VICTIM)["is_voter"], "the removal of a voter")
     pair.cluster.kill_node(SURVIVOR)
     with pair.use_cores_of(SURVIVOR):
         pair.cluster.start_node(SURVIVOR)

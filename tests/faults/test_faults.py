@@ -10,7 +10,7 @@ import sys
 
 import pytest
 
-from tests.cluster.harness import REPOSITORY_DIRECTORY
+from tests.cluster.harness import REPOSITORY_DIRECTORY, run_program
 from tests.conftest import FIRST_PORT
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
@@ -94,6 +94,20 @@ def run_scenarios(scenarios, output_directory):
 def test_history_keeps_the_promises(scenarios, tmp_path):
     checks, output = run_scenarios(scenarios, tmp_path)
     assert not checks, output
+
+
+@needs_root
+def test_history_keeps_the_promises_on_rocksdb(tmp_path, monkeypatch):
+    """Upgraded clusters keep that engine."""
+    monkeypatch.setenv("TWINLEAF_STORAGE_ENGINE", "rocksdb")
+    checks, output = run_scenarios(["disk-full", "power-solo-leaf"], tmp_path)
+    assert not checks, output
+
+
+@needs_root
+def test_cached_reads_continue_while_the_disk_stalls(tmp_path):
+    options = ["--stalls=4", "--scale=6", f"--port={FIRST_PORT}", f"--directory={tmp_path}"]
+    run_program(sys.executable, "-m", "bench.slow_disk", *options, cwd=REPOSITORY_DIRECTORY)
 
 
 @known_bug("journal/bugs/open/stalls-on-240-nodes.md", is_deterministic=False)
