@@ -151,6 +151,7 @@ We set four conditions before the port. The engine became the default of new dir
 | The scenarios of full disks, power losses and damage pass repeatedly and unchanged; the decoders are fuzzed | Five runs of eight scenarios on a busy machine, 1.07 million checked operations, no violation and no other run. The fuzz target `lsm_files` |
 | A pair with one leaf on each engine stays `equal` through a long run on tens of GB | `bench.mixed_engines --scale 8000`: both engines took 880 million rows in 15 minutes, which made 19.9 and 22.5 GB of files. Two rounds of 80 s followed, with 60,000 statements/s, a kill of each leaf, and 21 million old rows updated. All 32 partitions were `equal` after each, and `verify` was clean |
 
-The last run has the size but hardly the length that we had in mind, which was eight hours. It ended before its first rebuild. Separately, a model that had
+The last run has the size but hardly the length that we had in mind, which was eight hours. It ended before its first rebuild. A run on 0.4 GB under a limit of 128 MiB
+stayed equal through 32 rounds of 50 s, with 8 rebuilds and 59 million old rows updated. Separately, a model that had
 not written the engine checked it against an exact model of the rows, on less than 1 GB: kills, about 35 power losses during flushes, full disks, about
 25 damaged files and rebuilds in both directions. It found no loss, wrong answer or crash.

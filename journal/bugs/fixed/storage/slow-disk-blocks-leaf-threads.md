@@ -25,4 +25,11 @@ denied, the second call stays as it was.
 A polling kernel thread (`IORING_SETUP_SQPOLL`) would take a core for each leaf thread. `IOSQE_ASYNC` for reads would submit them one at a time,
 and hold a kernel worker for each buffered one. Neither was built.
 
+**Result.** No read failed in 50 stalls on each engine. One read on the LSM engine waited, probably for a row that the full cache had not admitted. The script now
+rewrites its rows and reads each 20 times before a stall, and then none of 50 stalls held up a read.
+
+**Cost.** With cold files at 70,000 statements/s and 0.78 disk reads for each, a statement takes 77 to 80 µs instead of 70 to 74 (three alternating runs of 4 s).
+The read p99 was 6.1, 92 and 6.5 ms, against 5.5 to 5.6. The kernel workers of the log take about 0.6 µs at 135,000/s. The latency of a single connection's commit was not timed.
+Linux AIO might save the submitting thread's wake-up for each completion.
+
 **Test.** `test_cached_reads_continue_while_the_disk_stalls`.
