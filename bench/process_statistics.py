@@ -1,5 +1,6 @@
 """Reads the resource use of server processes from /proc."""
 
+import contextlib
 import os
 import re
 from pathlib import Path
@@ -27,3 +28,13 @@ def read_memory_bytes(pid: int, field: str) -> int:
     match = re.search(rf"^{field}:\s+(\d+) kB", text, re.M)
     assert match is not None
     return int(match[1]) * 1024
+
+
+def read_thread_cpu_seconds(pid: int) -> list[tuple[str, float]]:
+    """Returns each thread's name and CPU time, which is exact also for a nearly idle thread."""
+    threads = []
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            nanoseconds = int((task / "schedstat").read_text().split()[0])
+            threads.append(((task / "comm").read_text().strip(), nanoseconds / 1e9))
+    return threads

@@ -28,7 +28,7 @@ using std::chrono::seconds;
 using std::chrono::steady_clock;
 
 constexpr int kLayoutFormatVersion = 1;
-constexpr uint32_t kPortCount = 1000;
+constexpr uint32_t kPortCount = 4000;
 constexpr uint32_t kDefaultPartitionsPerLeaf = 16;
 constexpr uint32_t kSeedCount = 5;
 constexpr Duration kStartTimeout = seconds(300);

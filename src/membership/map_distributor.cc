@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <optional>
+#include <string>
 #include <utility>
 
 #include "base/cluster_version.h"
 #include "base/errors.h"
+#include "consensus/payload_codec.h"
 #include "membership/catalog_validation.h"
 #include "membership/messages.h"
 #include "topology/map_delta.h"
@@ -25,6 +28,26 @@ constexpr Duration kFetchTimeout = std::chrono::milliseconds(200);
 // versions is written once.
 constexpr Duration kSaveDelay = std::chrono::seconds(1);
 constexpr size_t kMaxHistorySize = size_t{256} << 10;
+// Leaves save the versions that do not concern them at a rate that is constant for the cluster.
+constexpr Duration kSaveDelayPerNode = std::chrono::milliseconds(50);
+constexpr size_t kMinCompressedSize = size_t{16} << 10;
+constexpr size_t kMaxCachedAnswerCount = 8;
+// A larger answer consists of catalog entries, whose copies are limited by the memory budget.
+constexpr size_t kMaxCachedAnswerSize = size_t{1} << 20;
+
+// The partitions of a pair differ in few bytes, so a large update compresses well.
+void CompressIfLarge(MapUpdate& update) {
+  if (update.ByteSizeLong() < kMinCompressedSize) return;
+  const std::string bytes = std::exchange(update, {}).SerializeAsString();
+  *update.mutable_compressed() = consensus::EncodePayload(bytes, {});
+}
+
+// Returns false if `update` is malformed.
+bool DecompressUpdate(MapUpdate& update) {
+  if (!update.has_compressed()) return true;
+  const std::optional<std::string> bytes = consensus::DecodePayload(update.compressed(), {});
+  return bytes && update.ParseFromString(*bytes);
+}
 
 }  // namespace
 
@@ -47,11 +70,17 @@ MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transpor
 void MapDistributor::Publish(const ClusterState& state) {
   if (state.version() <= map_->version() || !RequireSameHistory(state)) return;
   MembershipMessage message;
-  const std::string delta = ComputeDelta(map_->state(), state).SerializeAsString();
-  message.mutable_map_update()->add_deltas(delta);
-  AddToHistory(map_->version(), delta);
+  const topology::MapDelta delta = ComputeDelta(map_->state(), state);
+  message.mutable_map_update()->add_deltas(delta.SerializeAsString());
+  AddToHistory(map_->version(), message.map_update().deltas(0));
+  CompressIfLarge(*message.mutable_map_update());
+  // The map of an earlier term can belong to another history, whose events a delta would keep.
+  topology::ClusterMapPointer map;
+  if (delta.base_term_id() == GetTermId(state)) {
+    map = topology::ClusterMap::CreateFromDelta(map_, delta).value_or(nullptr);
+  }
   // Adopting first gives the transport the addresses of new nodes.
-  Adopt(std::make_shared<topology::ClusterMap>(state));
+  Adopt(map != nullptr ? std::move(map) : std::make_shared<topology::ClusterMap>(state));
   for (const topology::Node& node : map_->state().nodes()) {
     if (node.is_down() || node.id() == identity_.node_id()) continue;
     SendMessage(*transport_, node.id(), message);
@@ -73,17 +102,25 @@ void MapDistributor::FetchVersion(NodeId node_id, uint64_t version) {
 void MapDistributor::HandleFetch(NodeId node_id, uint64_t base_version) {
   // A peer that does not read its answers gets no more.
   if (transport_->GetPendingOutputSize({node_id, kControlShard}) > kMaxHistorySize) return;
+  auto entry = std::ranges::find(history_, base_version, &HistoryEntry::base_version);
+  const bool needs_snapshot = entry == history_.end() && base_version < map_->version();
+  const uint64_t cache_key = needs_snapshot ? 0 : base_version;
+  if (const auto cached = cached_answers_.find(cache_key); cached != cached_answers_.end()) {
+    return SendMessage(*transport_, node_id, cached->second);
+  }
   MembershipMessage message;
   MapUpdate& update = *message.mutable_map_update();
-  auto entry = std::ranges::find(history_, base_version, &HistoryEntry::base_version);
-  if (entry == history_.end() && base_version < map_->version()) {
-    *update.mutable_snapshot() = map_->state();
-  }
+  if (needs_snapshot) *update.mutable_snapshot() = map_->state();
   for (; entry != history_.end(); ++entry) update.add_deltas(entry->delta);
+  CompressIfLarge(update);
   SendMessage(*transport_, node_id, message);
+  if (!update.has_compressed() || update.ByteSizeLong() > kMaxCachedAnswerSize) return;
+  if (cached_answers_.size() == kMaxCachedAnswerCount) cached_answers_.clear();
+  cached_answers_[cache_key] = std::move(message);
 }
 
 void MapDistributor::HandleUpdate(NodeId node_id, MapUpdate update) {
+  if (!DecompressUpdate(update)) return;
   if (update.has_snapshot()) {
     fetch_timer_.Cancel();
     HandleSnapshot(std::move(*update.mutable_snapshot()));
@@ -179,14 +216,36 @@ void MapDistributor::AddToHistory(uint64_t base_version, std::string delta) {
   }
 }
 
+// Returns the time within which `map`, the successor of map(), must be written to the disk.
+Duration MapDistributor::ChooseSaveDelay(const topology::ClusterMap& map) const {
+  if (map_->version() == 0) return Duration::zero();
+  if (identity_.role() == topology::Node::AGGREGATOR) {
+    const bool keeps_catalog = map.state().catalog().version() == map_->state().catalog().version();
+    return keeps_catalog ? kSaveDelay : Duration::zero();
+  }
+  const NodeId local_id = identity_.node_id();
+  const auto has_local_role = [local_id](const topology::ClusterMap& version, PartitionId id) {
+    return id < version.partition_count() &&
+           (FindCopy(version.GetPartition(id), local_id) != nullptr ||
+            std::ranges::count(version.GetPartition(id).witness_ids(), local_id) != 0);
+  };
+  for (const PartitionId id : map.partition_table().ListUnsharedIds(map_->partition_table())) {
+    if (has_local_role(map, id) || has_local_role(*map_, id)) return kSaveDelay;
+  }
+  const auto& nodes = map.state().nodes();
+  const auto index =
+      std::ranges::lower_bound(nodes, local_id, {}, &topology::Node::id) - nodes.begin();
+  return std::max(kSaveDelay, kSaveDelayPerNode * index);
+}
+
 void MapDistributor::Adopt(topology::ClusterMapPointer map) {
-  const bool is_urgent = map_->version() == 0 ||
-                         (identity_.role() == topology::Node::AGGREGATOR &&
-                          map->state().catalog().version() != map_->state().catalog().version());
+  const Duration save_delay = ChooseSaveDelay(*map);
+  const MonotonicTime save_time = environment_.clock->GetMonotonicTime() + save_delay;
   map_ = std::move(map);
-  if (is_urgent || !save_timer_.is_pending()) {
-    save_timer_.Start(is_urgent ? Duration::zero() : kSaveDelay,
-                      [this] { map_writer_.Write(nullptr); });
+  cached_answers_.clear();
+  if (!save_timer_.is_pending() || save_time <= save_time_) {
+    save_time_ = save_time;
+    save_timer_.Start(save_delay, [this] { map_writer_.Write(nullptr); });
   }
   ActivateClusterVersion();
   map_changed_();

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <string>
 
 #include "base/identifiers.h"
@@ -53,6 +54,7 @@ class MapDistributor {
   // Terminates the node, and returns false, if adopting `state` would lose catalog changes.
   bool RequireSameHistory(const topology::ClusterState& state) const;
   void AddToHistory(uint64_t base_version, std::string delta);
+  Duration ChooseSaveDelay(const topology::ClusterMap& map) const;
   void Adopt(topology::ClusterMapPointer map);
   void ActivateClusterVersion();
 
@@ -67,10 +69,13 @@ class MapDistributor {
   // Consecutive deltas that end at map().
   std::deque<HistoryEntry> history_;
   size_t history_size_ = 0;
+  // The compressed answers to fetches of map(), by base version or else zero for the whole map.
+  std::map<uint64_t, MembershipMessage> cached_answers_;
   // Pending while a fetch is outstanding.
   io::Timer fetch_timer_;
   bool is_fetching_from_master_ = false;
   io::Timer save_timer_;
+  MonotonicTime save_time_;  // When `save_timer_` is due.
   consensus::StateFileWriter identity_writer_;
   consensus::StateFileWriter map_writer_;
 };

@@ -179,8 +179,9 @@ const topology::Copy* ShardReplicator::FindAssignedCopy(PartitionId id) const {
 }
 
 void ShardReplicator::HandleMapChanged() {
-  for (PartitionId id = 0; id < context_.control->GetMap()->partition_count(); ++id) {
-    if (FindAssignedCopy(id) != nullptr) GetOrCreateCopy(id);
+  for (const PartitionId id :
+       assigned_partitions_.SelectPartitionsOn(*context_.control->GetMap(), context_.local)) {
+    GetOrCreateCopy(id);
   }
   context_.max_cached_size_per_copy =
       context_.options.max_cached_size / std::max<size_t>(copies_.size(), 1);

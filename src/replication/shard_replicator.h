@@ -15,6 +15,7 @@
 #include "replication/restart/archive_replay.h"
 #include "replication/restart/candidate.h"
 #include "replication/shard_context.h"
+#include "topology/partition_filter.h"
 
 namespace twinleaf::replication {
 
@@ -117,6 +118,7 @@ class ShardReplicator final : public ReplicatedLog {
   ChecksumService checksums_;
   std::map<PartitionId, LocalCopy> copies_;
   absl::flat_hash_map<PartitionId, LocalCopy*> copy_index_;  // For look-ups only.
+  topology::PartitionFilter assigned_partitions_;
 
   io::Timer tick_timer_;
   storage::FrameNumber last_frame_at_tick_ = 0;

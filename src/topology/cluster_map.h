@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "rpc/transport.h"
 #include "topology/cluster_map.pb.h"
 #include "topology/partition_rules.h"
+#include "topology/partition_table.h"
 
 namespace twinleaf::topology {
 
@@ -37,16 +39,18 @@ inline auto MakeLeafLookup(const ClusterState& state) {
 // One committed version of the cluster's metadata. Immutable, so threads share it.
 class ClusterMap {
  public:
-  explicit ClusterMap(ClusterState state) : state_(std::move(state)) {}
+  explicit ClusterMap(ClusterState state);
   ClusterMap(const ClusterMap&) = delete;
   ClusterMap& operator=(const ClusterMap&) = delete;
   ~ClusterMap();
 
-  // Returns the version that follows `base`, or an error as ApplyDelta() does. Every node does this
-  // for every version, so the two maps share most of their unchanged partitions.
+  // Returns the version that follows `base`, or an error unless `delta` fits the version of `base`.
+  // Every node does this for every version, so the two maps share their unchanged nodes, partitions
+  // and events, and an unchanged catalog.
   static StatusOr<std::shared_ptr<const ClusterMap>> CreateFromDelta(
       const std::shared_ptr<const ClusterMap>& base, const MapDelta& delta);
 
+  const PartitionTable& partition_table() const { return partitions_; }
   const ClusterState& state() const { return state_; }
   uint64_t version() const { return state_.version(); }
   uint32_t partition_count() const { return state_.partitions_size(); }
@@ -76,8 +80,14 @@ class ClusterMap {
   }
 
  private:
-  // Owns the partitions that it shares with `state_`. It has no such owner itself.
-  std::shared_ptr<const ClusterMap> partition_owner_;
+  template <typename Message>
+  using SharedMessages = std::shared_ptr<const std::vector<std::shared_ptr<const Message>>>;
+
+  // These own the messages to which the same fields of `state_` point.
+  SharedMessages<Node> nodes_;
+  PartitionTable partitions_;
+  SharedMessages<ClusterEvent> events_;
+  std::shared_ptr<const CatalogState> catalog_;
   // Not in an arena, whose cleanup of map fields crashes under ThreadSanitizer: their layout then
   // differs from the library's.
   ClusterState state_;

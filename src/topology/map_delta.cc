@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/errors.h"
@@ -11,6 +12,8 @@
 
 namespace twinleaf::topology {
 namespace {
+
+using google::protobuf::RepeatedPtrField;
 
 // For messages without map fields, whose encoding is canonical.
 bool AreEqual(const google::protobuf::MessageLite& left,
@@ -34,14 +37,84 @@ void CopySmallFields(const ClusterState& source, ClusterState& target) {
   target.set_needs_validation(source.needs_validation());
 }
 
-// Copies all other fields except the partitions.
-void CopyLargeFields(const ClusterState& source, ClusterState& target) {
-  *target.mutable_nodes() = source.nodes();
-  *target.mutable_home_leaf_ids() = source.home_leaf_ids();
-  *target.mutable_removed_nodes() = source.removed_nodes();
-  *target.mutable_forgotten_node_ids() = source.forgotten_node_ids();
-  *target.mutable_catalog() = source.catalog();
-  *target.mutable_events() = source.events();
+template <typename Message>
+using MessageList = std::vector<std::shared_ptr<const Message>>;
+
+// Returns the new owner of the messages of `field`, which needs ReleaseMessages() from then on.
+template <typename Message>
+auto ShareMessages(const RepeatedPtrField<Message>& field) {
+  auto messages = std::make_shared<MessageList<Message>>();
+  for (const Message& message : field) messages->emplace_back(&message);
+  return messages;
+}
+
+// Appends pointers to `messages` to `field`, which needs ReleaseMessages() from then on.
+template <typename Message>
+void ReferenceMessages(const MessageList<Message>& messages, RepeatedPtrField<Message>& field) {
+  field.Reserve(static_cast<int>(messages.size()));
+  for (const auto& message : messages) {
+    field.UnsafeArenaAddAllocated(const_cast<Message*>(message.get()));
+  }
+}
+
+// Empties `field` without deleting its messages.
+template <typename Message>
+void ReleaseMessages(RepeatedPtrField<Message>& field) {
+  field.UnsafeArenaExtractSubrange(0, field.size(), nullptr);
+}
+
+auto ApplyNodeChanges(const MapDelta& delta, const MessageList<Node>& base) {
+  auto nodes = std::make_shared<MessageList<Node>>(base);
+  for (const NodeId node_id : delta.deleted_node_ids()) {
+    std::erase_if(*nodes, [&](const auto& node) { return node->id() == node_id; });
+  }
+  for (const Node& node : delta.changes().nodes()) {
+    auto position = std::ranges::lower_bound(*nodes, node.id(), {}, &Node::id);
+    if (position == nodes->end() || (*position)->id() != node.id()) {
+      position = nodes->emplace(position);
+    }
+    *position = std::make_shared<Node>(node);
+  }
+  return nodes;
+}
+
+auto ApplyEventChanges(const MapDelta& delta, const MessageList<ClusterEvent>& base) {
+  auto events = std::make_shared<MessageList<ClusterEvent>>(
+      base.begin() + delta.deleted_event_count(), base.end());
+  for (const ClusterEvent& event : delta.changes().events()) {
+    events->push_back(std::make_shared<ClusterEvent>(event));
+  }
+  return events;
+}
+
+std::shared_ptr<const CatalogState> ApplyCatalogChanges(
+    const MapDelta& delta, const std::shared_ptr<const CatalogState>& base) {
+  const CatalogState& changes = delta.changes().catalog();
+  if (base != nullptr && changes.version() == base->version() && changes.entries().empty() &&
+      delta.deleted_catalog_keys().empty()) {
+    return base;
+  }
+  auto catalog = std::make_shared<CatalogState>();
+  if (base != nullptr) *catalog = *base;
+  catalog->set_version(changes.version());
+  auto& entries = *catalog->mutable_entries();
+  for (const std::string& key : delta.deleted_catalog_keys()) entries.erase(key);
+  for (const auto& [key, value] : changes.entries()) entries[key] = value;
+  return catalog;
+}
+
+Status CheckDeltaFits(const MapDelta& delta, const ClusterState& state) {
+  const ClusterState& changes = delta.changes();
+  const bool are_ids_valid = std::ranges::all_of(delta.partitions(), [&](const auto& changed) {
+    return changed.id() < static_cast<uint32_t>(state.partitions_size());
+  });
+  if (delta.base_version() != state.version() || delta.base_term_id() != GetTermId(state) ||
+      changes.cluster_id() != state.cluster_id() || changes.version() <= state.version() ||
+      !are_ids_valid || delta.deleted_event_count() > static_cast<uint32_t>(state.events_size())) {
+    return MakeError(errors::kVersionConflict, "a delta from version {} does not fit version {}",
+                     delta.base_version(), state.version());
+  }
+  return OkStatus();
 }
 
 void AddCatalogChanges(const CatalogState& base, const CatalogState& target, MapDelta& delta) {
@@ -74,8 +147,12 @@ MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target) {
   for (const Node& node : base.nodes()) {
     if (FindNode(target, node.id()) == nullptr) delta.add_deleted_node_ids(node.id());
   }
+  std::string base_bytes;
+  std::string target_bytes;
   for (int id = 0; id < target.partitions_size(); ++id) {
-    if (AreEqual(base.partitions(id), target.partitions(id))) continue;
+    base.partitions(id).SerializeToString(&base_bytes);
+    target.partitions(id).SerializeToString(&target_bytes);
+    if (base_bytes == target_bytes) continue;
     MapDelta::ChangedPartition& changed = *delta.add_partitions();
     changed.set_id(id);
     *changed.mutable_partition() = target.partitions(id);
@@ -97,83 +174,58 @@ MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target) {
   return delta;
 }
 
-Status ApplyDelta(const MapDelta& delta, ClusterState& state) {
-  const ClusterState& changes = delta.changes();
-  const bool are_ids_valid = std::ranges::all_of(delta.partitions(), [&](const auto& changed) {
-    return changed.id() < static_cast<uint32_t>(state.partitions_size());
-  });
-  if (delta.base_version() != state.version() || delta.base_term_id() != GetTermId(state) ||
-      changes.cluster_id() != state.cluster_id() || changes.version() <= state.version() ||
-      !are_ids_valid || delta.deleted_event_count() > static_cast<uint32_t>(state.events_size())) {
-    return MakeError(errors::kVersionConflict, "a delta from version {} does not fit version {}",
-                     delta.base_version(), state.version());
+ClusterMap::ClusterMap(ClusterState state) : state_(std::move(state)) {
+  nodes_ = ShareMessages(state_.nodes());
+  events_ = ShareMessages(state_.events());
+  if (state_.has_catalog()) catalog_.reset(&state_.catalog());
+  PartitionTable::Changes partitions;
+  for (const Partition& partition : state_.partitions()) {
+    partitions.emplace_back(partitions.size(), &partition);
   }
-  CopySmallFields(changes, state);
-  auto& nodes = *state.mutable_nodes();
-  for (const NodeId node_id : delta.deleted_node_ids()) {
-    const auto node = std::ranges::find(nodes, node_id, &Node::id);
-    if (node != nodes.end()) nodes.erase(node);
-  }
-  for (const Node& node : changes.nodes()) PutNode(state, node);
-  for (const MapDelta::ChangedPartition& changed : delta.partitions()) {
-    *state.mutable_partitions(static_cast<int>(changed.id())) = changed.partition();
-  }
-  if (!changes.home_leaf_ids().empty()) *state.mutable_home_leaf_ids() = changes.home_leaf_ids();
-  if (delta.changes_removed_nodes()) {
-    *state.mutable_removed_nodes() = changes.removed_nodes();
-    *state.mutable_forgotten_node_ids() = changes.forgotten_node_ids();
-  }
-  auto& entries = *state.mutable_catalog()->mutable_entries();
-  for (const std::string& key : delta.deleted_catalog_keys()) entries.erase(key);
-  for (const auto& [key, value] : changes.catalog().entries()) entries[key] = value;
-  state.mutable_events()->DeleteSubrange(0, static_cast<int>(delta.deleted_event_count()));
-  state.mutable_events()->MergeFrom(changes.events());
-  return OkStatus();
+  partitions_ = partitions_.ApplyChanges(std::move(partitions));
 }
 
 ClusterMap::~ClusterMap() {
-  if (partition_owner_ == nullptr) return;
-  for (auto& partitions = *state_.mutable_partitions(); !partitions.empty();) {
-    const Partition* partition = partitions.UnsafeArenaReleaseLast();
-    const PartitionId id = partitions.size();
-    if (id >= partition_owner_->partition_count() ||
-        partition != &partition_owner_->GetPartition(id)) {
-      delete partition;
-    }
-  }
+  ReleaseMessages(*state_.mutable_nodes());
+  ReleaseMessages(*state_.mutable_partitions());
+  ReleaseMessages(*state_.mutable_events());
+  state_.unsafe_arena_release_catalog();
 }
 
 StatusOr<ClusterMapPointer> ClusterMap::CreateFromDelta(const ClusterMapPointer& base,
                                                         const MapDelta& delta) {
-  // Beyond this part of the partitions, a map copies all and becomes the owner for later ones.
-  constexpr size_t kCopiedPartitionDivisor = 4;
-  const ClusterMapPointer& owner =
-      base->partition_owner_ != nullptr ? base->partition_owner_ : base;
-  std::vector<bool> is_copied(base->partition_count());
-  size_t copied_count = 0;
-  for (PartitionId id = 0; id < is_copied.size(); ++id) {
-    is_copied[id] = &base->GetPartition(id) != &owner->GetPartition(id);
-    if (is_copied[id]) ++copied_count;
-  }
-  for (const MapDelta::ChangedPartition& changed : delta.partitions()) {
-    if (changed.id() < is_copied.size()) is_copied[changed.id()] = true;
-  }
-
+  TL_RETURN_IF_ERROR(CheckDeltaFits(delta, base->state_));
+  const ClusterState& changes = delta.changes();
   auto map = std::make_shared<ClusterMap>(ClusterState());
-  if (copied_count <= is_copied.size() / kCopiedPartitionDivisor) map->partition_owner_ = owner;
   ClusterState& state = map->state_;
-  CopySmallFields(base->state(), state);
-  CopyLargeFields(base->state(), state);
-  state.mutable_partitions()->Reserve(base->state().partitions_size());
-  for (PartitionId id = 0; id < is_copied.size(); ++id) {
-    const Partition& partition = base->GetPartition(id);
-    if (is_copied[id] || map->partition_owner_ == nullptr) {
-      *state.add_partitions() = partition;
-    } else {
-      state.mutable_partitions()->UnsafeArenaAddAllocated(const_cast<Partition*>(&partition));
-    }
+  CopySmallFields(changes, state);
+  *state.mutable_home_leaf_ids() =
+      (changes.home_leaf_ids().empty() ? base->state_ : changes).home_leaf_ids();
+  const ClusterState& removals = delta.changes_removed_nodes() ? changes : base->state_;
+  *state.mutable_removed_nodes() = removals.removed_nodes();
+  *state.mutable_forgotten_node_ids() = removals.forgotten_node_ids();
+
+  const bool keeps_nodes = changes.nodes().empty() && delta.deleted_node_ids().empty();
+  map->nodes_ = keeps_nodes ? base->nodes_ : ApplyNodeChanges(delta, *base->nodes_);
+  ReferenceMessages(*map->nodes_, *state.mutable_nodes());
+  const bool keeps_events = changes.events().empty() && delta.deleted_event_count() == 0;
+  map->events_ = keeps_events ? base->events_ : ApplyEventChanges(delta, *base->events_);
+  ReferenceMessages(*map->events_, *state.mutable_events());
+  map->catalog_ = ApplyCatalogChanges(delta, base->catalog_);
+  state.unsafe_arena_set_allocated_catalog(const_cast<CatalogState*>(map->catalog_.get()));
+
+  RepeatedPtrField<Partition>& partitions = *state.mutable_partitions();
+  partitions.Reserve(base->state_.partitions_size());
+  for (const Partition& partition : base->state_.partitions()) {
+    partitions.UnsafeArenaAddAllocated(const_cast<Partition*>(&partition));
   }
-  TL_RETURN_IF_ERROR(ApplyDelta(delta, state));
+  PartitionTable::Changes changed_partitions;
+  for (const MapDelta::ChangedPartition& changed : delta.partitions()) {
+    auto partition = std::make_shared<Partition>(changed.partition());
+    partitions.pointer_begin()[changed.id()] = partition.get();
+    changed_partitions.emplace_back(changed.id(), std::move(partition));
+  }
+  map->partitions_ = base->partitions_.ApplyChanges(std::move(changed_partitions));
   return map;
 }
 

@@ -7,10 +7,8 @@
 namespace twinleaf::topology {
 
 // Returns what turns `base` into `target`, a later version of the same cluster.
+// ClusterMap::CreateFromDelta() applies it.
 MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target);
-
-// Fails, and leaves `state` unchanged, unless `delta` fits the version of `state`.
-Status ApplyDelta(const MapDelta& delta, ClusterState& state);
 
 }  // namespace twinleaf::topology
 

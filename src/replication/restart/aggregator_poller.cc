@@ -97,7 +97,7 @@ LogPosition AggregatorPoller::GetAcknowledgedPosition(PartitionId id) const {
   return acknowledged == acknowledged_positions_.end() ? LogPosition{} : acknowledged->second;
 }
 
-wire::AcknowledgementQuery AggregatorPoller::BuildQuery(const Poll& poll, MonotonicTime now) const {
+wire::AcknowledgementQuery AggregatorPoller::BuildQuery(const Poll& poll, MonotonicTime now) {
   wire::AcknowledgementQuery query;
   for (const rpc::Endpoint endpoint : poll.fenced_endpoints) {
     wire::AcknowledgementQuery::Endpoint* encoded = query.add_fenced_endpoints();
@@ -108,9 +108,8 @@ wire::AcknowledgementQuery AggregatorPoller::BuildQuery(const Poll& poll, Monoto
   const topology::ClusterMap& map = *control_->GetMap();
   query.set_map_version(map.version());
   const rpc::Endpoint local = transport_->GetLocalEndpoint();
-  for (PartitionId id = 0; id < map.partition_count(); ++id) {
-    const topology::Copy* copy = topology::FindCopy(map.GetPartition(id), local.node_id);
-    if (copy != nullptr && copy->shard() == local.shard) query.add_partition_ids(id);
+  for (const PartitionId id : local_partitions_.SelectPartitionsOn(map, local)) {
+    query.add_partition_ids(id);
   }
   return query;
 }

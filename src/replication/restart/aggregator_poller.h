@@ -10,6 +10,7 @@
 #include "replication/messages.pb.h"
 #include "rpc/transport.h"
 #include "topology/control_client.h"
+#include "topology/partition_filter.h"
 
 namespace twinleaf::replication {
 
@@ -62,7 +63,7 @@ class AggregatorPoller {
   bool PollAggregators(
       const Poll& poll,
       absl::FunctionRef<bool(const topology::Node&, const Aggregator&)> is_accepted);
-  wire::AcknowledgementQuery BuildQuery(const Poll& poll, MonotonicTime now) const;
+  wire::AcknowledgementQuery BuildQuery(const Poll& poll, MonotonicTime now);
   void HandleReply(const rpc::Message& message);
 
   const io::Environment environment_;
@@ -72,6 +73,7 @@ class AggregatorPoller {
   io::Timer handler_timer_;
   std::map<rpc::Endpoint, Aggregator> aggregators_;
   uint64_t newest_map_version_ = 0;
+  topology::PartitionFilter local_partitions_;
   std::map<PartitionId, LogPosition> acknowledged_positions_;
 };
 

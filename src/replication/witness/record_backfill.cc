@@ -16,12 +16,12 @@ void RecordBackfill::StartRound() {
   if (running_job_count_ > 0 || records_->IsFull()) return;
   const topology::ClusterMap& map = *control_->GetMap();
   const NodeId own_id = control_->GetNodeId();
-  for (PartitionId id = 0; id < map.partition_count(); ++id) {
+  const auto is_logged_here = [own_id](const topology::Partition& partition) {
+    return partition.witness_log_epoch() != 0 &&
+           std::ranges::count(partition.witness_ids(), own_id) != 0;
+  };
+  for (const PartitionId id : logged_partitions_.SelectPartitions(map, is_logged_here)) {
     const topology::Partition& partition = map.GetPartition(id);
-    if (partition.witness_log_epoch() == 0 ||
-        std::ranges::count(partition.witness_ids(), own_id) == 0) {
-      continue;
-    }
     Job job{{id, partition.witness_log_epoch()}, topology::ListRecordHolders(partition)};
     std::erase_if(job.source_ids, [&](NodeId source_id) {
       return source_id == own_id || topology::MakeLeafLookup(map.state())(source_id).is_down;

@@ -12,6 +12,7 @@
 #include "replication/witness/witness_reader.h"
 #include "replication/witness/witness_store.h"
 #include "topology/control_client.h"
+#include "topology/partition_filter.h"
 
 namespace twinleaf::replication {
 
@@ -55,6 +56,8 @@ class RecordBackfill {
   Committer commit_;
   std::deque<Job> waiting_jobs_;
   int running_job_count_ = 0;
+  // Those whose witness log this node stores.
+  topology::PartitionFilter logged_partitions_;
 };
 
 }  // namespace twinleaf::replication

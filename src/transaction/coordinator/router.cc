@@ -55,6 +55,10 @@ bool IsPlannedMove(const topology::Partition& partition, bool has_new_primary) {
          std::ranges::count_if(partition.copies(), &topology::Copy::in_sync) > 1;
 }
 
+bool IsMovingOrUnrepaired(const topology::Partition& partition) {
+  return partition.move_target_node_id() != 0 || partition.unrepaired_epoch() != 0;
+}
+
 // Such a leaf is marked as down, but it usually still runs and has snapshots.
 bool HasHandedOver(const topology::ClusterMap& map, const topology::Node& node) {
   return (node.is_stopping() || node.assignment() == topology::Node::DETACHED) &&
@@ -394,11 +398,19 @@ void Router::HandleMapChanged() {
     if (node.is_down() && !HasHandedOver(map, node)) down_node_ids.insert(node.id());
   }
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
-  for (const auto& link : links_) link->primary_count = 0;
   routes_.resize(std::max<size_t>(routes_.size(), map.partition_count()));
   repair_map_ = nullptr;
+  for (const PartitionId id : unsettled_partitions_.SelectPartitions(map, IsMovingOrUnrepaired)) {
+    const topology::Partition& partition = map.GetPartition(id);
+    if (partition.unrepaired_epoch() != 0) repair_map_ = control_->GetMap();
+    if (IsPlannedMove(partition, /*has_new_primary=*/false)) routes_[id].failure_time = kNever;
+  }
   const bool may_route = MayRouteBy(map);
-  for (PartitionId id = 0; id < map.partition_count(); ++id) {
+  if (std::exchange(may_route_, may_route) != may_route) routed_partitions_ = {};
+  const std::vector<PartitionId> changed_ids =
+      map.partition_table().ListUnsharedIds(routed_partitions_);
+  routed_partitions_ = map.partition_table();
+  for (const PartitionId id : changed_ids) {
     Route& route = routes_[id];
     const std::optional<rpc::Endpoint> primary = map.FindPrimary(id);
     Link* link = primary && may_route ? &FindOrCreateLink(*primary) : nullptr;
@@ -417,9 +429,9 @@ void Router::HandleMapChanged() {
         route.link != link) {
       route.move_time = now;
     }
+    if (route.link != nullptr) --route.link->primary_count;
     route.link = link;
     route.epoch = map.GetPartition(id).epoch();
-    if (map.GetPartition(id).unrepaired_epoch() != 0) repair_map_ = control_->GetMap();
     route.is_refused = map.GetPartition(id).refusal() != topology::Partition::NO_REFUSAL;
     if (link != nullptr) ++link->primary_count;
   }

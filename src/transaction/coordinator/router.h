@@ -16,6 +16,7 @@
 #include "io/fiber.h"
 #include "replication/pair/acknowledgement_tracker.h"
 #include "topology/control_client.h"
+#include "topology/partition_filter.h"
 #include "transaction/clock/clock_client.h"
 #include "transaction/coordinator/scan_admission.h"
 #include "transaction/protocol/channel.h"
@@ -247,6 +248,11 @@ class Router {
 
   topology::ClusterMapPointer repair_map_;
   std::vector<Route> routes_;  // By partition.
+  // The partitions from which `routes_` was computed, and the result of MayRouteBy() at that time.
+  topology::PartitionTable routed_partitions_;
+  bool may_route_ = false;
+  // Those that are moving or unrepaired.
+  topology::PartitionFilter unsettled_partitions_;
   std::vector<std::unique_ptr<Link>> links_;
   absl::flat_hash_map<rpc::Endpoint, Link*> links_by_endpoint_;
 

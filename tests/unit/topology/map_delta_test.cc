@@ -4,8 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
+#include <utility>
 
 #include "topology/cluster_map.h"
+#include "topology/partition_filter.h"
 
 namespace twinleaf::topology {
 namespace {
@@ -63,11 +66,11 @@ void EditRandomly(ClusterState& state, std::mt19937_64& random) {
 TEST(MapDeltaTest, ReproducesEveryLaterVersion) {
   std::mt19937_64 random(1);
   ClusterState source = CreateState();
-  ClusterState copy = source;
+  ClusterMapPointer copy = std::make_shared<ClusterMap>(source);
   for (int round = 0; round < 300; ++round) {
     for (uint64_t count = 1 + random() % 20; count > 0; --count) EditRandomly(source, random);
-    ASSERT_EQ(ApplyDelta(ComputeDelta(copy, source), copy), OkStatus());
-    ASSERT_TRUE(MessageDifferencer::Equals(copy, source));
+    copy = ClusterMap::CreateFromDelta(copy, ComputeDelta(copy->state(), source)).value();
+    ASSERT_TRUE(MessageDifferencer::Equals(copy->state(), source));
   }
 }
 
@@ -102,8 +105,56 @@ TEST(MapDeltaTest, RefusesDeltaThatDoesNotFit) {
   misfits[1].mutable_changes()->set_cluster_id(8);
   misfits[2].mutable_partitions(0)->set_id(kPartitionCount);
   misfits[3].set_deleted_event_count(1);
-  for (const MapDelta& misfit : misfits) EXPECT_FALSE(ApplyDelta(misfit, state).ok());
-  EXPECT_TRUE(MessageDifferencer::Equals(state, CreateState()));
+  const auto map = std::make_shared<ClusterMap>(state);
+  for (const MapDelta& misfit : misfits) {
+    EXPECT_FALSE(ClusterMap::CreateFromDelta(map, misfit).ok());
+  }
+  EXPECT_TRUE(MessageDifferencer::Equals(map->state(), CreateState()));
+}
+
+TEST(MapDeltaTest, VersionsShareTheirUnchangedNodesAndCatalog) {
+  ClusterState source = CreateState();
+  for (const NodeId id : {1001, 1002}) source.add_nodes()->set_id(id);
+  (*source.mutable_catalog()->mutable_entries())["key"] = "value";
+  const auto base = std::make_shared<ClusterMap>(source);
+  source.set_version(source.version() + 1);
+  FindMutableNode(source, 1002)->set_is_down(true);
+  const auto map = ClusterMap::CreateFromDelta(base, ComputeDelta(base->state(), source)).value();
+  EXPECT_EQ(map->FindNode(1001), base->FindNode(1001));
+  EXPECT_EQ(&map->state().catalog(), &base->state().catalog());
+  EXPECT_TRUE(map->FindNode(1002)->is_down());
+  EXPECT_FALSE(base->FindNode(1002)->is_down());
+}
+
+TEST(MapDeltaTest, FilterVisitsOnlyChangedPartitions) {
+  constexpr int kLargePartitionCount = 1000;
+  ClusterState source = CreateState();
+  while (source.partitions_size() < kLargePartitionCount) source.add_partitions();
+  source.mutable_partitions(70)->set_epoch(9);
+  ClusterMapPointer map = std::make_shared<ClusterMap>(source);
+  PartitionFilter filter;
+  int visit_count = 0;
+  const auto select_partitions = [&] {
+    visit_count = 0;
+    return filter.SelectPartitions(*map, [&](const Partition& partition) {
+      ++visit_count;
+      return partition.epoch() == 9;
+    });
+  };
+  EXPECT_EQ(select_partitions(), std::set<PartitionId>{70});
+
+  // The filter skips the first of these versions.
+  for (const auto& [id, epoch] : {std::pair(70, 10), std::pair(999, 9)}) {
+    source.set_version(source.version() + 1);
+    source.mutable_partitions(id)->set_epoch(epoch);
+    map = ClusterMap::CreateFromDelta(map, ComputeDelta(map->state(), source)).value();
+  }
+  EXPECT_EQ(select_partitions(), std::set<PartitionId>{999});
+  EXPECT_EQ(visit_count, 2);
+
+  map = std::make_shared<ClusterMap>(source);
+  EXPECT_EQ(select_partitions(), std::set<PartitionId>{999});
+  EXPECT_EQ(visit_count, kLargePartitionCount);
 }
 
 }  // namespace

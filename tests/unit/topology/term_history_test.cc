@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <memory>
+
+#include "topology/cluster_map.h"
 #include "topology/map_delta.h"
 
 namespace twinleaf::topology {
@@ -46,7 +49,9 @@ TEST(TermHistoryTest, ForcedElectionGivesUpOtherHistories) {
 TEST(TermHistoryTest, DeltaDoesNotFitTheSameVersionOfAnotherHistory) {
   const ClusterState base = ElectMaster({}, 1);
   ClusterState other = ElectMaster({}, 2);
-  EXPECT_FALSE(ApplyDelta(ComputeDelta(base, ChangeCatalog(base, 1)), other).ok());
+  EXPECT_FALSE(ClusterMap::CreateFromDelta(std::make_shared<ClusterMap>(other),
+                                           ComputeDelta(base, ChangeCatalog(base, 1)))
+                   .ok());
 }
 
 }  // namespace
