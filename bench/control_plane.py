@@ -140,6 +140,7 @@ def main() -> None:
         print(f"start: {time.monotonic() - start_time:.1f} s")
         time.sleep(SETTLE_SECONDS)
         benchmark = Benchmark(cluster)
+        benchmark.report_events()
         benchmark.measure_idle(options.idle_seconds)
         benchmark.measure_schema_changes()
         benchmark.report_events()
