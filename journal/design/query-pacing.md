@@ -27,7 +27,8 @@ The first 2 ms of a query are free, so that a short scan never queues behind rep
 - At first every part of a scan had those 2 ms. With batches, a report of 30 ms in 16 parts never became long, and eight such connections took about 1.4 cores instead of 0.8.
   The parts on one leaf thread now divide the time.
 - An aggregator thread first gave reports 6% from 400 short statements a second on, when it is still almost idle. Eight large sorts beside 1,000 statements a second then
-  exceeded their clients' timeout in the fault scenario `heavy-sorts`. Its share now reaches the minimum at 6,000 a second.
+  exceeded their clients' timeout in the fault scenario `heavy-sorts`. Its share now reaches the minimum at 6,000 a second. A share of 90% in short slices still failed that scenario,
+  because pausing every 0.1 ms costs such a query about 16% more CPU. So a thread with under 600 statements a second does not pace, and those can wait 1 ms for each iteration of its loop.
 
 ## Costs
 

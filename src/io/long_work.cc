@@ -16,7 +16,7 @@ constexpr size_t kSlicesPerIteration = 2;
 // A thread that reports share with short statements delays those by one slice at most, so reports
 // may use much of its idle time.
 constexpr QueryPacer::Options kQueryPacing{
-    .full_requests_per_second = 6000, .min_share = 0.08, .max_share = 0.9};
+    .full_requests_per_second = 6000, .min_share = 0.08, .max_share = 0.8};
 constexpr Duration kInterruptCheckPeriod = 20ms;
 
 constexpr Duration kMemoryPollPeriod = 5ms;

@@ -12,7 +12,6 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kWindowDuration = std::chrono::milliseconds(100);
 // A query that resumes late, as after any timer, may make up for this much.
 constexpr Duration kMaxCredit = std::chrono::microseconds(500);
-constexpr double kMinRequestsPerSecond = 50;
 constexpr Duration kSliceDuration = std::chrono::microseconds(100);
 // A query that takes longer between two calls has waited for the disk or for a core.
 constexpr Duration kMaxRunDuration = std::chrono::microseconds(500);
@@ -32,11 +31,9 @@ Duration QueryPacer::EndTimeSlice(MonotonicTime now, Duration slice_duration,
     requests_per_second_ = request_count / window.count() / options_.thread_count;
     window_start_time_ = now;
   }
-  if (requests_per_second_ < kMinRequestsPerSecond) return {};
-  const double share =
-      options_.min_share * options_.full_requests_per_second / requests_per_second_;
-  const double core_count =
-      options_.thread_count * std::clamp(share, options_.min_share, options_.max_share);
+  const double load = std::min(requests_per_second_ / options_.full_requests_per_second, 1.0);
+  if (load * options_.max_share <= options_.min_share) return {};
+  const double core_count = options_.thread_count * options_.min_share / load;
   const Duration cost = was_long ? slice_duration : *query_duration;
   resume_time_ = std::max(resume_time_, now - std::max(cost, kMaxCredit)) +
                  std::chrono::round<Duration>(cost / core_count);

@@ -23,7 +23,7 @@ class QueryPacer {
   struct Options {
     uint32_t thread_count = 1;
     // From this rate of short requests on, long queries get `min_share`. Below it, their share
-    // grows in inverse proportion up to `max_share`. A nearly idle node has no limit.
+    // grows in inverse proportion. From `max_share` on, they have no limit.
     double full_requests_per_second = 0;
     double min_share = 0;
     double max_share = 1;
