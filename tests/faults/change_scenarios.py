@@ -28,6 +28,9 @@ def change_schema(run: Experiment, seconds: float) -> None:
     with run.record(pair, [master]), ThreadPoolExecutor() as pool:
         run.expected.has_schema_changes = True
         faults = pool.submit(inject_random_faults, run, list(pair), master, seconds)
+        last_write = "last_write CHAR(17) AS (CONCAT('w', HEX(RIGHT(write_ids, 8)))) STORED"
+        retry_sql(run, f"ALTER TABLE {accounts} ADD COLUMN {last_write}")
+        retry_sql(run, f"CREATE FULLTEXT INDEX words ON {accounts} (last_write)")
         round_count = 0
         while not round_count or not faults.done():
             round_count += 1
@@ -47,7 +50,7 @@ def change_schema(run: Experiment, seconds: float) -> None:
                 retry_sql(run, f"DROP INDEX by_id_{round_count - 1} ON {payments}")
                 retry_sql(run, f"DROP INDEX by_balance_{round_count - 1} ON {accounts}")
         faults.result()
-    run.result.figures["schema_change_count"] = 7 * round_count - 2
+    run.result.figures["schema_change_count"] = 7 * round_count
     check_indexes(run, f"by_id_{round_count}", f"by_balance_{round_count}")
 
 
@@ -128,6 +131,17 @@ def check_indexes(run: Experiment, payment_index: str, balance_index: str) -> No
     )
     if by_table != by_index:
         run.report("index differs from table", f"{balance_index} of {accounts}")
+    expected = sorted(
+        run.run_sql(
+            f"SELECT id, CONCAT('w', HEX(RIGHT(write_ids, 8))) FROM {accounts}"
+            " WHERE write_ids <> ''"
+        )
+    )
+    words = {word for _, word in expected[:200]}  # A longer search needs more memory.
+    expected = [row for row in expected if row[1] in words]
+    match = f"MATCH (last_write) AGAINST ('{' '.join(words)}')"
+    if sorted(run.run_sql(f"SELECT id, last_write FROM {accounts} WHERE {match}")) != expected:
+        run.report("index differs from table", f"words of {accounts}")
 
 
 def rebalance(run: Experiment, fault_seconds: float) -> None:
