@@ -47,6 +47,8 @@ class ClientConnection final : private ClientChannel::Handler {
   std::string_view GetUser() const;
   void Describe(Process* process) const;
 
+  bool HasTemporaryTables() { return session_ && !session_->temporary_tables().empty(); }
+
  private:
   using PreparedStatement = PreparedStatementTable::Statement;
   enum class DrainState : uint8_t { kNone, kAwaitingTransaction, kAwaitingStatement };

@@ -35,6 +35,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
   thread_.control().AddMapListener([connections = weak_factory_.GetPointer()] {
     if (!connections) return;
     connections->CloseHoldersOfLostLocks();
+    connections->DiscardTemporaryTablesAfterForce();
     connections->CloseProvisionalConnections();
   });
 }
@@ -116,6 +117,17 @@ void ConnectionSet::CloseHoldersOfLostLocks() {
     if (!claim.is_granted()) continue;
     const Status status = CheckUserLockGrant(thread_.FindLocalNode(), claim.map_version());
     if (!status.ok()) connections_.at(claim.connection_id())->Abort(status);
+  }
+}
+
+void ConnectionSet::DiscardTemporaryTablesAfterForce() {
+  const uint64_t sum = topology::SumLossEpochs(thread_.control().GetMap()->state());
+  if (std::exchange(loss_epoch_sum_, sum) == sum) return;
+  thread_.temporary_storage().PreventReuseOfReleasedIds();
+  const Status reason = MakeError(errors::kConnectionAborted,
+                                  "The session has lost its temporary tables in a forced recovery");
+  for (const auto& [id, connection] : connections_) {
+    if (connection->HasTemporaryTables()) connection->Abort(reason);
   }
 }
 

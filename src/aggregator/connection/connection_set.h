@@ -30,12 +30,15 @@ class ConnectionSet {
   void Remove(uint32_t id);
   void FinishDrain();
   void CloseHoldersOfLostLocks();
+  // FORCE can remove or revive rows of temporary tables, which its repair does not know.
+  void DiscardTemporaryTablesAfterForce();
   void CloseProvisionalConnections();
   PeerReply HandlePeerRequest(const PeerRequest& request);
 
   size_t index_;
   SqlThread thread_;
   uint64_t accepted_count_ = 0;
+  uint64_t loss_epoch_sum_ = topology::SumLossEpochs(thread_.control().GetMap()->state());
   std::map<uint32_t, std::unique_ptr<ClientConnection>> connections_;
   io::Timer tick_timer_;
   io::Timer drain_timer_;

@@ -77,6 +77,11 @@ void TemporaryStorage::ReleaseStorage(const catalog::Table& table, bool is_reusa
   if (!is_deleting) fibers_.Start([this] { DeleteReleasedRows(); });
 }
 
+void TemporaryStorage::PreventReuseOfReleasedIds() {
+  free_ids_.clear();
+  for (ReleasedId& released : released_ids_) released.is_reusable = false;
+}
+
 StatusOr<StorageId> TemporaryStorage::AllocateId(MonotonicTime snapshot_time) {
   if (!free_ids_.empty() && free_ids_.front().deletion_time + kDeletionPeriod < snapshot_time) {
     const StorageId id = free_ids_.front().id;

@@ -28,6 +28,8 @@ class TemporaryStorage {
   Status AssignStorage(catalog::Table& table, MonotonicTime snapshot_time);
   // No transaction may still write `table`. Unless `is_reusable`, one of unknown outcome may.
   void ReleaseStorage(const catalog::Table& table, bool is_reusable);
+  // Call it when partitions may have lost the deletions so far.
+  void PreventReuseOfReleasedIds();
 
  private:
   struct FreeId {

@@ -36,6 +36,25 @@ TEST_F(ForcedRecoveryTest, GlobalIndexesAgreeWithTheRows) {
   EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT email) FROM t WHERE id > 100"), "100,100");
 }
 
+TEST_F(ForcedRecoveryTest, SessionWithATemporaryTableIsClosed) {
+  const auto owner = Connect(0);
+  ASSERT_EQ(owner->Query("CREATE TEMPORARY TABLE t (id INT PRIMARY KEY)"), "OK");
+  StopFirstLeaf();
+  ASSERT_EQ(owner->Query("INSERT INTO t SELECT n FROM numbers"), "OK 100");
+  ForceStaleLeaf();
+  EXPECT_THAT(owner->ReadAnswer(), HasSubstr("lost its temporary tables"));
+}
+
+TEST_F(ForcedRecoveryTest, NewTemporaryTableHasNoRevivedRows) {
+  Execute("CREATE TEMPORARY TABLE t (id INT PRIMARY KEY) SELECT n AS id FROM numbers");
+  StopFirstLeaf();
+  Execute("DROP TEMPORARY TABLE t");
+  cluster_->RunFor(11s);  // Its storage id becomes reusable.
+  ForceStaleLeaf();
+  Execute("CREATE TEMPORARY TABLE u (id INT PRIMARY KEY)");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM u"), "0");
+}
+
 TEST_F(ForcedRecoveryTest, ReferenceTableKeepsTheWritesThatAnotherPairHas) {
   Execute("CREATE REFERENCE TABLE rates (id INT PRIMARY KEY, percent INT, KEY (percent))");
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
