@@ -9,6 +9,7 @@
 #include "aggregator/aggregator_server.h"
 #include "aggregator/metadata.h"
 #include "aggregator/statistics.h"
+#include "aggregator/table_statistics/statistics_cache.h"
 #include "execution/sequences/sequence_cache.h"
 
 namespace twinleaf::aggregator {
@@ -34,6 +35,7 @@ struct ServerState {
   MetadataCache metadata;
   ConnectionLimiter connection_limiter;
   execution::SequenceCache sequences;
+  TableStatisticsCache table_statistics;
   std::deque<ThreadState> threads;
 };
 

@@ -17,6 +17,7 @@
 #include "aggregator/session/temporary_storage.h"
 #include "aggregator/session/user_locks.h"
 #include "aggregator/statements/statement_cache.h"
+#include "aggregator/table_statistics/table_analyzer.h"
 #include "binlog/indexer.h"
 #include "binlog/leaf_client.h"
 #include "ddl/load/load_stage_client.h"
@@ -41,6 +42,7 @@ class SqlThread {
   topology::ControlClient& control() const { return *resources_.control_client; }
   ServerStatistics& statistics() const { return *statistics_; }
   StatementCache& statements() { return statements_; }
+  TableAnalyzer& table_analyzer() { return table_analyzer_; }
   io::LongWorkScheduler& long_work() { return long_work_; }
   ddl::SchemaService& schema_service() { return schema_service_; }
   TemporaryStorage& temporary_storage() { return temporary_storage_; }
@@ -132,6 +134,8 @@ class SqlThread {
        [this](Duration lag) { statistics_->binary_log_index_lag.Record(lag); }}};
   TemporaryStorage temporary_storage_{
       this, /*reclaims_blocks=*/statistics_ == &server_->threads[0].statistics};
+  TableAnalyzer table_analyzer_{resources_.environment, resources_.data_client,
+                                &server_->table_statistics};
   ChannelRunner channel_runner_{this};
 };
 

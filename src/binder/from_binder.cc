@@ -7,6 +7,7 @@
 #include "binder/common_table_binder.h"
 #include "binder/enum_extrema.h"
 #include "binder/expression_binder.h"
+#include "binder/json_table_binder.h"
 #include "binder/query_binder.h"
 #include "binder/quotient_digits.h"
 #include "sql/parser.h"
@@ -101,17 +102,39 @@ Status MergeAliases(BoundFrom& left, BoundFrom& right) {
 }  // namespace
 
 StatusOr<BoundFrom> FromBinder::BindFrom(const sql::TableReference& reference, Scope* outer,
-                                         bool is_nullable) {
+                                         bool is_nullable, Scope* lateral) {
+  if (lateral == nullptr) lateral = outer;
   switch (reference.kind) {
     case sql::TableReference::Kind::kTable:
       return BindNamedTable(reference, outer, is_nullable);
     case sql::TableReference::Kind::kJoin:
-      return state_.Nest(1, [&] { return BindJoin(reference, outer, is_nullable); });
+      return state_.Nest(1, [&] { return BindJoin(reference, outer, is_nullable, lateral); });
+    case sql::TableReference::Kind::kJsonTable:
+      return BindLateral(reference, lateral);
     case sql::TableReference::Kind::kDerived:
       break;
   }
+  if (reference.is_lateral) return BindLateral(reference, lateral);
   TL_ASSIGN_OR_RETURN(LogicalQueryPointer query, BindDerivedQuery(*reference.query, outer));
   return BindDerived(query, reference.alias, reference.columns, CanMerge(*query, is_nullable));
+}
+
+StatusOr<BoundFrom> FromBinder::BindLateral(const sql::TableReference& reference, Scope* lateral) {
+  Scope boundary{.parent = lateral, .clause = {"a table function argument"}};
+  BoundFrom from;
+  if (reference.kind == sql::TableReference::Kind::kJsonTable) {
+    TL_ASSIGN_OR_RETURN(Expression document,
+                        expressions_.BindExpression(*reference.document, boundary));
+    TL_ASSIGN_OR_RETURN(
+        from, BindJsonTable(reference, std::move(document), state_.collation, statement_.slots));
+  } else {
+    TL_ASSIGN_OR_RETURN(LogicalQueryPointer query, BindDerivedQuery(*reference.query, &boundary));
+    TL_ASSIGN_OR_RETURN(from, BindDerived(std::move(query), reference.alias, reference.columns,
+                                          /*is_merged=*/false));
+  }
+  Source& source = *from.group.sources[0];
+  source.earlier_slots = source.lateral_slots = boundary.outer_slots;
+  return from;
 }
 
 BoundFrom FromBinder::BindTable(const catalog::TablePointer& table, const std::string& alias,
@@ -269,11 +292,15 @@ StatusOr<LogicalQueryPointer> FromBinder::BindDerivedQuery(const sql::Query& que
 }
 
 StatusOr<BoundFrom> FromBinder::BindJoin(const sql::TableReference& join, Scope* outer,
-                                         bool is_nullable) {
+                                         bool is_nullable, Scope* lateral) {
   const bool is_left = join.join_kind == sql::JoinKind::kLeft;
   const bool is_right = join.join_kind == sql::JoinKind::kRight;
-  TL_ASSIGN_OR_RETURN(BoundFrom left, BindFrom(*join.left, outer, is_nullable || is_right));
-  TL_ASSIGN_OR_RETURN(BoundFrom right, BindFrom(*join.right, outer, is_nullable || is_left));
+  TL_ASSIGN_OR_RETURN(BoundFrom left,
+                      BindFrom(*join.left, outer, is_nullable || is_right, lateral));
+  Scope left_scope{.parent = lateral, .columns = std::move(left.columns)};
+  TL_ASSIGN_OR_RETURN(BoundFrom right, BindFrom(*join.right, outer, is_nullable || is_left,
+                                                is_right ? lateral : &left_scope));
+  left.columns = std::move(left_scope.columns);
   TL_RETURN_IF_ERROR(MergeAliases(left, right));
   BoundFrom& preserved = is_right ? right : left;
   BoundFrom& other = is_right ? left : right;
@@ -305,6 +332,9 @@ StatusOr<BoundFrom> FromBinder::BindJoin(const sql::TableReference& join, Scope*
     auto source = std::make_shared<Source>();
     source->kind = Source::Kind::kOuterJoin;
     source->slots = other.group.GetSlots();
+    for (const SourcePointer& inner : other.group.sources) {
+      AddAll(Subtract(inner->lateral_slots, source->slots), &source->lateral_slots);
+    }
     source->group = std::move(other.group);
     other.group = {.sources = {std::move(source)}};
   }

@@ -24,8 +24,9 @@ class FromBinder {
         common_tables_(*common_tables),
         expressions_(*expressions) {}
 
+  // `lateral` adds the preceding tables of the FROM clause to `outer`, if there are any.
   StatusOr<BoundFrom> BindFrom(const sql::TableReference& reference, Scope* outer,
-                               bool is_nullable = false);
+                               bool is_nullable = false, Scope* lateral = nullptr);
   BoundFrom BindTable(const catalog::TablePointer& table, const std::string& alias,
                       Source::Kind kind);
   // With `is_merged`, which requires CanMerge(), the result takes over the tables of `query`.
@@ -49,7 +50,10 @@ class FromBinder {
   StatusOr<BoundFrom> BindView(const catalog::View& view, const std::string& alias,
                                bool is_nullable);
   StatusOr<LogicalQueryPointer> BindDerivedQuery(const sql::Query& query, Scope* outer);
-  StatusOr<BoundFrom> BindJoin(const sql::TableReference& join, Scope* outer, bool is_nullable);
+  StatusOr<BoundFrom> BindJoin(const sql::TableReference& join, Scope* outer, bool is_nullable,
+                               Scope* lateral);
+  // For LATERAL and JSON_TABLE().
+  StatusOr<BoundFrom> BindLateral(const sql::TableReference& reference, Scope* lateral);
 
   BindingState& state_;
   LogicalStatement& statement_ = state_.statement;

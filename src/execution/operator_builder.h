@@ -85,6 +85,7 @@ class OperatorBuilder {
 OperatorPointer MakeOperator(const plan::Scan& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::VirtualScan& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::ViewScan& node, OperatorBuilder& builder);
+OperatorPointer MakeOperator(const plan::JsonTable& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Values& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Filter& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Project& node, OperatorBuilder& builder);
@@ -93,6 +94,7 @@ OperatorPointer MakeOperator(const plan::Materialize& node, OperatorBuilder& bui
 OperatorPointer MakeOperator(const plan::GroupingSets& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Aggregate& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Sort& node, OperatorBuilder& builder);
+OperatorPointer MakeOperator(const plan::SortIfSmall& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Limit& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Window& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Append& node, OperatorBuilder& builder);

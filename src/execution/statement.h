@@ -51,6 +51,13 @@ class VirtualTableReader {
   // Calls `consume` with all columns of each row, and returns its first error unchanged. One
   // statement can scan a table several times.
   virtual Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) = 0;
+
+  // Scan() can leave out columns that are expensive. CompleteRow() then adds them to the rows that
+  // need them.
+  virtual bool IsDeferredColumn(const catalog::Table& /*table*/, uint32_t /*position*/) const {
+    return false;
+  }
+  virtual Status CompleteRow(const catalog::Table& /*table*/, Row& /*row*/) { return OkStatus(); }
 };
 
 // A row of an INSERT that has the expressions of the plan's row `row_index`, with each parameter

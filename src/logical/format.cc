@@ -121,6 +121,7 @@ class QueryFormatter {
     std::string properties;
     if (!source.alias.empty() && (source.table == nullptr || source.table->name != source.alias))
       properties += " as " + source.alias;
+    if (!source.lateral_slots.empty()) properties += " lateral";
     if (source.is_read_once) properties += " once";
     switch (source.kind) {
       case Source::Kind::kTable:
@@ -130,6 +131,8 @@ class QueryFormatter {
       case Source::Kind::kDerived:
         return AddQuery(depth, (source.is_subquery ? "SemiJoin" : "Derived") + properties,
                         *source.query);
+      case Source::Kind::kJsonTable:
+        return AddLine(depth, "JsonTable" + properties);
       case Source::Kind::kOuterJoin:
         AddLine(depth, "LeftJoin");
         return AddGroup(depth + 1, source.group);

@@ -44,11 +44,13 @@ struct Source {
     kOuterJoin,  // `group` is the nullable side. Its conditions include those of ON.
     kAppend,     // `branches`.
     kRecursion,  // `branches`, `steps`, `previous_slots`, `is_distinct`.
+    kJsonTable,  // `json_table`.
   };
 
   Kind kind = Kind::kTable;
   SlotSet slots;          // Those that expressions outside the source can read.
-  SlotSet earlier_slots;  // Those of the sources that STRAIGHT_JOIN puts before this one.
+  SlotSet earlier_slots;  // Those of the sources that must come before this one.
+  SlotSet lateral_slots;  // Those of other sources that LATERAL or JSON_TABLE() reads.
   std::string alias;
   std::string merged_alias;  // Of the outermost view or derived table that it was merged from.
   catalog::TablePointer table;
@@ -66,6 +68,7 @@ struct Source {
   std::optional<plan::FulltextSearch> counted_search;
   LogicalQueryPointer query;
   JoinGroup group;
+  plan::JsonTable json_table;
   std::vector<Branch> branches;
   std::vector<Branch> steps;
   plan::Slots previous_slots;

@@ -19,6 +19,7 @@ struct QueryWalker {
     for (const SourcePointer& source : group.sources) {
       if (!should_enter(*source)) continue;
       VisitGroup(source->group);
+      VisitValue(source->json_table.document);
       if (source->query != nullptr) VisitQuery(*source->query);
       for (const Branch& branch : source->branches) VisitQuery(*branch.query);
       for (const Branch& step : source->steps) VisitQuery(*step.query);

@@ -15,6 +15,10 @@
 #include "plan/view_definition.h"
 #include "types/data_type.h"
 
+namespace twinleaf::expression {
+struct JsonTableColumn;
+}  // namespace twinleaf::expression
+
 // Physical plan nodes, shared by aggregators and leaves.
 //
 // A running statement has one flat array of values. Every column that is read or computed has its
@@ -153,6 +157,13 @@ struct VirtualScan {
   Expression filter;  // Optional.
 };
 
+// The rows of JSON_TABLE(). Only on the aggregator.
+struct JsonTable {
+  Expression document;  // Of type JSON.
+  std::shared_ptr<const expression::JsonTableColumn> definition;
+  Slots slots;  // Of all its columns.
+};
+
 // Each row has one expression for each of `slots`, which may be empty.
 struct Values {
   Slots slots;
@@ -173,6 +184,16 @@ struct Computation {
 struct Project {
   NodePointer input;
   std::vector<Computation> computations;
+};
+
+// Non-negative integers, evaluated when the node starts. Their sum saturates.
+struct RowLimit {
+  Expression count;
+  Expression offset;  // Optional.
+  // Set for the outermost LIMIT, whose skipped rows FOUND_ROWS() includes.
+  bool counts_skipped_rows = false;
+  // The rows after the limit are read too, and count as skipped. Only on the aggregator.
+  bool reads_all_rows = false;
 };
 
 // Starts `right` for each row of `left`, and keeps the order of `left`. It is an index join if
@@ -201,6 +222,9 @@ struct Join {
   // starts again if an entry has lost its row in between, and returns no row before that is known.
   bool repeats_until_matched = false;
   uint32_t first_batch_size = 0;  // The left rows that a limit is expected to need, or 0.
+  // For a batched join that locks at most one row for each left row. No batch is larger than what
+  // this limit still needs, so that no further row is locked.
+  std::optional<RowLimit> claim_limit = {};
 };
 
 // `build` and `probe` have types whose values hash and compare alike under `type`.
@@ -306,16 +330,6 @@ struct SortKey {
   bool is_descending = false;
 };
 
-// Non-negative integers, evaluated when the node starts. Their sum saturates.
-struct RowLimit {
-  Expression count;
-  Expression offset;  // Optional.
-  // Set for the outermost LIMIT, whose skipped rows FOUND_ROWS() includes.
-  bool counts_skipped_rows = false;
-  // The rows after the limit are read too, and count as skipped. Only on the aggregator.
-  bool reads_all_rows = false;
-};
-
 // A stable sort. `slots` includes the keys.
 struct Sort {
   NodePointer input;
@@ -324,6 +338,16 @@ struct Sort {
   std::optional<RowLimit> top;  // Returns only the first offset + count rows.
   // `input` is an EachPartition that gives the rows of each partition in the order of `keys`.
   bool has_sorted_partitions = false;
+};
+
+// Sorts the rows if they are few, and otherwise returns them as they come. Only on the aggregator.
+struct SortIfSmall {
+  static constexpr size_t kMaxRowCount = 1000;
+  static constexpr size_t kMaxSize = size_t{256} << 10;
+
+  NodePointer input;
+  std::vector<SortKey> keys;
+  Slots slots;
 };
 
 struct Limit {
@@ -446,6 +470,8 @@ struct Pagination {
   Slot previous_key = 0;
   Slot page_size = 0;
   uint32_t first_page_size = 0;  // 0 without an estimate.
+  // For the candidates of SKIP LOCKED: the rows that the statement takes. It sets the page sizes.
+  std::optional<RowLimit> claim_limit = {};
 };
 
 // Runs `fragment` on the leaves, with the statement's parameters and the values of `inputs`, and
@@ -475,7 +501,8 @@ struct PartitionLookup {
 
 struct Node {
   std::variant<Scan, VirtualScan, Values, Filter, Project, Join, Materialize, Aggregate, Sort,
-               Limit, Window, Append, Recursion, EachPartition, Remote, GroupingSets, ViewScan>
+               Limit, Window, Append, Recursion, EachPartition, Remote, GroupingSets, ViewScan,
+               JsonTable, SortIfSmall>
       operation;
 };
 

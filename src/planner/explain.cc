@@ -53,7 +53,9 @@ std::string FormatRange(const plan::IndexRange& range, const catalog::Table& tab
   }
   if (range.lower) add_term(size, range.lower->is_inclusive ? ">=" : ">", range.lower->value);
   if (range.upper) add_term(size, range.upper->is_inclusive ? "<=" : "<", range.upper->value);
-  for (const Expression& value : range.excluded) add_term(size, "<>", value);
+  for (const Expression& value : range.excluded) {
+    add_term(size, value->type().id == TypeId::kNull ? "is not" : "<>", value);
+  }
   if (range.guard) terms.push_back(Format(range.guard));
   return fmt::to_string(fmt::join(terms, " and "));
 }
@@ -229,6 +231,8 @@ class Explainer {
     AddLine("VirtualScan " + scan.table->name + FormatCondition("filter", scan.filter));
   }
 
+  void Describe(const plan::JsonTable& table) { AddLine("JsonTable " + Format(table.document)); }
+
   void Describe(const plan::Values& values) {
     AddLine(fmt::format("Values rows={}", values.rows.size()));
   }
@@ -280,6 +284,9 @@ class Explainer {
                 FormatProperty("top", sort.top ? FormatLimit(*sort.top) : ""),
             {sort.input});
   }
+
+  // It has no cost that a user could influence.
+  void Describe(const plan::SortIfSmall& sort) { Describe(plan::Query{sort.input}); }
 
   void Describe(const plan::Limit& limit) {
     AddLine((limit.is_partial ? "Limit partial " : "Limit ") + FormatLimit(limit.limit) +

@@ -146,6 +146,13 @@ StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::ViewScan& sca
   return Resolve(scan.fallback, required);
 }
 
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::JsonTable& table,
+                                                             const SlotSet&) {
+  Usage usage{.written = {table.slots.begin(), table.slots.end()}};
+  TL_RETURN_IF_ERROR(ResolveExpression(table.document, &usage.outer));
+  return usage;
+}
+
 StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Values& values, const SlotSet&) {
   Usage usage{.written = {values.slots.begin(), values.slots.end()}};
   for (ExpressionList& row : values.rows) {
@@ -263,6 +270,16 @@ StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::Sort& sort,
   TL_ASSIGN_OR_RETURN(Usage usage, ResolveInput(sort.input, required, keys));
   usage.written = Intersect(Unite(required, keys), usage.written);
   sort.slots = ConvertToList(Unite(usage.written, keys));
+  return usage;
+}
+
+StatusOr<SlotResolver::Usage> SlotResolver::ResolveOperation(plan::SortIfSmall& sort,
+                                                             const SlotSet& required) {
+  SlotSet keys;
+  AddKeys(sort.keys, &keys);
+  TL_ASSIGN_OR_RETURN(Usage usage, ResolveInput(sort.input, required, keys));
+  usage.written = Intersect(required, usage.written);
+  sort.slots = ConvertToList(usage.written);
   return usage;
 }
 

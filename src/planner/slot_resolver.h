@@ -47,6 +47,7 @@ class SlotResolver {
   StatusOr<Usage> ResolveOperation(plan::Scan& scan, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::VirtualScan& scan, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::ViewScan& scan, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::JsonTable& table, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Values& values, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Filter& filter, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Project& project, const SlotSet& required);
@@ -55,6 +56,7 @@ class SlotResolver {
   StatusOr<Usage> ResolveOperation(plan::GroupingSets& grouping, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Aggregate& aggregate, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Sort& sort, const SlotSet& required);
+  StatusOr<Usage> ResolveOperation(plan::SortIfSmall& sort, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Limit& limit, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Window& window, const SlotSet& required);
   StatusOr<Usage> ResolveOperation(plan::Append& append, const SlotSet& required);

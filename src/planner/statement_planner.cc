@@ -4,6 +4,7 @@
 
 #include "binder/quotient_digits.h"
 #include "expression/operands/operand.h"
+#include "planner/implicit_order.h"
 #include "planner/migrations/legacy_collation_warning.h"
 #include "planner/slot_resolver.h"
 
@@ -93,7 +94,9 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
   logical_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);
   result_.has_locking_read |= context_.locks_all_reads;
   auto& body = result_.statement.body.emplace<plan::Query>();
+  OrderLimitedRows(*bound, logical_);
   TL_ASSIGN_OR_RETURN(body.root, planner_.PlanRoot(*bound));
+  body.root = OrderSmallResult(*bound, std::move(body.root), logical_);
   for (const Output& output : bound->outputs) {
     body.outputs.push_back(output.slot);
     result_.columns.push_back(output.column);

@@ -30,14 +30,32 @@ struct IndexHint {
 // A comma and CROSS JOIN are kInner without a condition.
 enum class JoinKind : uint8_t { kInner, kLeft, kRight };
 
+// A column of JSON_TABLE(), or a path with the `columns` of each of its matches.
+struct JsonTableColumn {
+  // ON EMPTY or ON ERROR. Without either member, it is NULL.
+  struct Response {
+    bool is_error = false;
+    std::optional<std::string> default_text = {};
+  };
+
+  std::string name = {};
+  std::optional<std::string> path = {};  // None for FOR ORDINALITY.
+  std::vector<JsonTableColumn> columns = {};
+  TypeName type = {};
+  bool is_exists = false;
+  Response on_empty = {};
+  Response on_error = {};
+};
+
 struct TableReference;
 using TableReferencePointer = std::shared_ptr<const TableReference>;
 
 struct TableReference {
   enum class Kind : uint8_t {
-    kTable,    // `table` (a table, view or common table), `alias`, `index_hints`.
-    kDerived,  // `query`, `alias`, and optionally new names in `columns`.
-    kJoin,     // `left`, `right`, and `condition`, USING (`columns`), `is_natural` or none of them.
+    kTable,      // `table` (a table, view or common table), `alias`, `index_hints`.
+    kDerived,    // `query`, `alias`, and optionally new names in `columns`.
+    kJsonTable,  // `document`, `json_table`, `alias`.
+    kJoin,  // `left`, `right`, and `condition`, USING (`columns`), `is_natural` or none of them.
   };
 
   Kind kind = Kind::kTable;
@@ -46,6 +64,9 @@ struct TableReference {
   std::vector<IndexHint> index_hints;
   QueryPointer query;
   std::vector<std::string> columns;
+  bool is_lateral = false;
+  ExpressionPointer document;
+  std::shared_ptr<const JsonTableColumn> json_table;
   JoinKind join_kind = JoinKind::kInner;
   bool is_natural = false;
   bool is_straight = false;  // STRAIGHT_JOIN: read `left` first.

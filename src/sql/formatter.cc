@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "sql/grammar/rules.h"
 #include "types/format.h"
 
 namespace twinleaf::sql {
@@ -185,13 +186,17 @@ class Formatter {
     Write(" else ", node.arguments.back(), " end)");
   }
 
-  void WritePart(const TypeName& type) {
-    Write(GetCastTypeName(type));
+  void WriteTypeLength(const TypeName& type) {
     if (type.scale.has_value()) {
       Write(fmt::format("({},{})", *type.length, *type.scale));
     } else if (type.length.has_value()) {
       Write(fmt::format("({})", *type.length));
     }
+  }
+
+  void WritePart(const TypeName& type) {
+    Write(GetCastTypeName(type));
+    WriteTypeLength(type);
     if (!type.character_set.empty()) Write(" charset ", Identifier{type.character_set});
     if (!type.collation.empty()) Write(" binary");
   }
@@ -280,6 +285,44 @@ class Formatter {
   }
 
   // Index hints do not change results, and are dropped.
+  void WriteColumnType(const TypeName& type) {
+    Write(GetColumnTypeName(type.kind));
+    WriteTypeLength(type);
+    for (size_t i = 0; i < type.members.size(); ++i) {
+      Write(i == 0 ? "(" : ",", MakeString(type.members[i]),
+            i + 1 == type.members.size() ? ")" : "");
+    }
+    if (type.is_unsigned) Write(" unsigned");
+    if (!type.character_set.empty()) Write(" character set ", Identifier{type.character_set});
+    if (!type.collation.empty()) Write(" collate ", Identifier{type.collation});
+  }
+
+  static Expression MakeString(const std::string& text) {
+    return {.literal_kind = LiteralKind::kString, .text = text};
+  }
+
+  void WriteRowPath(const JsonTableColumn& rows) {
+    Write(MakeString(*rows.path), " columns (", rows.columns, ")");
+  }
+
+  void WriteResponse(const JsonTableColumn::Response& response, std::string_view condition) {
+    if (response.is_error) Write(" error", condition);
+    if (response.default_text) Write(" default ", MakeString(*response.default_text), condition);
+  }
+
+  void WritePart(const JsonTableColumn& column) {
+    if (!column.columns.empty()) {
+      Write("nested path ");
+      return WriteRowPath(column);
+    }
+    Write(Identifier{column.name}, " ");
+    if (!column.path) return Write("for ordinality");
+    WriteColumnType(column.type);
+    Write(column.is_exists ? " exists path " : " path ", MakeString(*column.path));
+    WriteResponse(column.on_empty, " on empty");
+    WriteResponse(column.on_error, " on error");
+  }
+
   void WritePart(const TableReference& table) {
     if (table.kind == TableReference::Kind::kJoin) {
       constexpr std::array kNames = {" join ", " left join ", " right join "};
@@ -291,7 +334,11 @@ class Formatter {
       return Write(")");
     }
     if (table.kind == TableReference::Kind::kDerived) {
-      Write("(", table.query, ")");
+      Write(table.is_lateral ? "lateral (" : "(", table.query, ")");
+    } else if (table.kind == TableReference::Kind::kJsonTable) {
+      Write("json_table(", table.document, ", ");
+      WriteRowPath(*table.json_table);
+      Write(")");
     } else {
       WriteDatabase(table.table.database);
       Write(Identifier{table.table.name});

@@ -6,7 +6,6 @@
 #include <map>
 #include <utility>
 
-#include "execution/maintenance/table_sample.h"
 #include "io/fiber.h"
 #include "plan/table_statistics.h"
 
@@ -23,16 +22,6 @@ constexpr double kMaxRowsPerValue = 64;
 constexpr double kMinValueCount = 1000;
 // An existing lookup index may miss both limits by this factor, which exceeds the sampling error.
 constexpr double kRetentionFactor = 4;
-
-StatusOr<plan::TableStatistics> MeasureTable(const Table& table, SqlThread& thread) {
-  access::DataClient& client = thread.data_client();
-  TL_ASSIGN_OR_RETURN(const auto samples, execution::SampleTable(client, table));
-  const uint32_t partition_count = client.GetPartitionCount();
-  plan::TableStatistics statistics;
-  io::RunOnWorker(*thread.environment().compute_workers,
-                  [&] { statistics = plan::BuildStatistics(samples, partition_count); });
-  return statistics;
-}
 
 // Returns the length of the shortest selective prefix of `index`, or 0 if there is none.
 uint32_t CountSelectiveParts(const Table& table, const Index& index,
@@ -85,10 +74,11 @@ std::vector<std::string> DescribeChanges(const Table& old_table, const Table& ta
 
 }  // namespace
 
-StatusOr<std::vector<std::string>> UpdateLookupIndexes(const Table& table, const Request& request) {
+StatusOr<std::vector<std::string>> UpdateLookupIndexes(const Table& table,
+                                                       const plan::TableStatistics& statistics,
+                                                       const Request& request) {
   if (!table.IsSharded()) return std::vector<std::string>();
-  TL_ASSIGN_OR_RETURN(const plan::TableStatistics statistics,
-                      MeasureTable(table, request.session.thread()));
+
   const sql::TableName name{table.database, table.name};
   sql::AlterTable alter{.table = name, .lookup_part_counts = ChooseLookups(table, statistics)};
   TL_RETURN_IF_ERROR(ExecuteStatement(sql::DdlStatement{std::move(alter)}, request));

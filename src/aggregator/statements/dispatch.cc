@@ -9,6 +9,7 @@
 #include "aggregator/statements/long_insert.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/variable_hints.h"
+#include "aggregator/table_statistics/plan_variants.h"
 #include "sql/normalizer.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
@@ -234,6 +235,7 @@ StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::st
                       session.compiler().Plan(statement, context));
   StatementCache& cache = session.thread().statements();
   plan->shape = cache.FindShape(context.database, text, dialect);
+  if (plan->guessed_plan != nullptr) plan->guessed_plan->shape = plan->shape;
   SetFanOutAdvice(plan->fan_out_advice, context.catalog->version(), *plan->shape);
   plan->is_cacheable &=
       statement.parameter_count == context.parameters.size() + plan->parameter_types.size();
@@ -246,15 +248,22 @@ PlanPointer FindCachedPlan(std::string_view key, const planner::PlanContext& con
   if (context.catalog != session.metadata().catalog.get()) return nullptr;
   if (!session.temporary_tables().empty())
     return session.temporary_tables().plans().Find(key, context);
-  return session.thread().statements().plans().Find(key, context);
+  PlanPointer plan = session.thread().statements().plans().Find(key, context);
+  if (plan == nullptr || plan->estimated_tables.empty()) [[likely]] {
+    return plan;
+  }
+  return FindCachedVariant(plan, key, context, session.thread());
 }
 
 void CachePlan(std::string_view key, const planner::PlanContext& context, const PlanPointer& plan,
                Session& session) {
   // A plan for an older catalog would empty the cache.
   if (plan->is_cacheable && context.catalog == session.thread().GetMetadata()->catalog.get()) {
-    session.thread().statements().plans().Insert(key, context, plan,
-                                                 session.compiler().EstimatePlanSize(*plan));
+    const size_t size = session.compiler().EstimatePlanSize(*plan);
+    if (plan->guessed_plan != nullptr) {
+      return CacheVariant(plan, size, key, context, session.thread());
+    }
+    session.thread().statements().plans().Insert(key, context, plan, size);
   } else if (plan->is_cacheable && !session.temporary_tables().empty() &&
              context.catalog == session.metadata().catalog.get()) {
     session.temporary_tables().plans().Insert(key, context, plan,

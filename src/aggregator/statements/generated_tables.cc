@@ -138,7 +138,9 @@ introspection::InformationSchema& GeneratedTableReader::OpenSchema(bool needs_ne
   if (schema_) return *schema_;
   SqlThread& thread = session_->thread();
   is_catalog_confirmed_ = needs_newest_catalog && ConfirmNewestMap(thread);
-  catalog_ = thread.GetMetadata()->catalog;
+  catalog_ = session_->temporary_tables().empty()
+                 ? thread.GetMetadata()->catalog
+                 : session_->temporary_tables().ExtendMetadata(thread.GetMetadata())->catalog;
   return schema_.emplace(catalog_, thread.control(), static_cast<SessionSource&>(*this));
 }
 
@@ -182,6 +184,11 @@ Status GeneratedTableReader::Scan(const catalog::Table& table,
     return consume(row);
   });
   return status.ok() ? CheckCatalog() : status;
+}
+
+Status GeneratedTableReader::CompleteRow(const catalog::Table& table, Row& row) {
+  statistics_columns_.CompleteRow(table, *catalog_, session_->thread(), row);
+  return session_->CheckInterrupt();
 }
 
 StatusOr<std::vector<Row>> GeneratedTableReader::ListRows(SessionTable table) {

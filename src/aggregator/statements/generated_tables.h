@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "aggregator/session/session.h"
+#include "aggregator/table_statistics/statistics_columns.h"
 #include "introspection/information_schema.h"
 
 namespace twinleaf::aggregator {
@@ -19,6 +20,11 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   // Both fail with errors::kRetryable if their result depends on a catalog that may be outdated.
   StatusOr<sql::Statement> RewriteShow(const sql::ShowStatement& show);
   Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) override;
+
+  bool IsDeferredColumn(const catalog::Table& table, uint32_t position) const override {
+    return StatisticsColumns::Contains(table, position);
+  }
+  Status CompleteRow(const catalog::Table& table, Row& row) override;
 
   // Fails with errors::kRetryable if the catalog may be outdated.
   Status ConfirmCatalog();
@@ -40,6 +46,7 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   Session* session_;
   std::optional<introspection::InformationSchema> schema_;
   catalog::CatalogPointer catalog_;
+  StatisticsColumns statistics_columns_;
   bool is_catalog_confirmed_ = false;
 };
 

@@ -224,6 +224,7 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
   const bool is_replace = load.is_replace;
   if (total->generated_id != 0) session.SetLastInsertId(total->generated_id);
   request.result.affected_row_count = total->affected_rows;
+  session.thread().server().table_statistics.CountChangedRows(table->id, total->affected_rows);
   request.result.last_insert_id = total->generated_id;
   fmt::format_to(fmt::appender(request.result.information),
                  "Records: {}  Deleted: {}  Skipped: {}  Warnings: {}", total->matched_rows,

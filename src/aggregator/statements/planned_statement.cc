@@ -20,6 +20,8 @@ namespace twinleaf::aggregator {
 namespace {
 
 constexpr uint64_t kMaxExecutionTimeMs = UINT32_MAX;
+// Smaller writes do not take the mutex of the statistics, which are also refreshed by their age.
+constexpr uint64_t kMinCountedRowCount = 32;
 
 // Collects the only row of a query, for assignment to variables.
 class SingleRowSink final : public execution::ResultSink {
@@ -75,11 +77,23 @@ Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
   return OkStatus();
 }
 
+void CountChangedRows(const ExecutablePlan& plan, uint64_t row_count, Session& session) {
+  for (const planner::TableUse& use : plan.table_uses) {
+    if (use.operation == planner::TableOperation::kSelect) continue;
+    if (const auto table = session.metadata().catalog->FindTable(use.database, use.name)) {
+      session.thread().server().table_statistics.CountChangedRows(table->id, row_count);
+    }
+  }
+}
+
 void ReportWrite(const ExecutablePlan& plan, const execution::StatementResult& outcome,
                  const Request& request) {
   Session& session = request.session;
   ResultWriter& result = request.result;
   result.affected_row_count = outcome.affected_rows;
+  if (outcome.affected_rows >= kMinCountedRowCount) [[unlikely]] {
+    CountChangedRows(plan, outcome.affected_rows, session);
+  }
   result.last_insert_id = outcome.generated_id == 0 && session.has_assigned_insert_id()
                               ? session.GetLastInsertId()
                               : outcome.last_insert_id;
@@ -192,6 +206,7 @@ planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
           .select_limit = session.settings().select_limit,
           .parameters = parameters,
           .partition_count = session.thread().control().GetMap()->partition_count(),
+          .time_zone = session.settings().time_zone,
           .variables = &session,
           .find_virtual_table = introspection::FindVirtualTable,
           .visibility = &session,
@@ -241,6 +256,8 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
       ListTableAccesses(planned.table_uses, planned.indirect_table_uses, *context.catalog);
   plan->table_uses = std::move(planned.table_uses);
   plan->parameter_types = std::move(planned.parameter_types);
+  plan->estimated_tables = std::move(planned.estimated_tables);
+  plan->estimate_inputs = std::move(planned.estimate_inputs);
   plan->is_cacheable = planned.is_cacheable;
   plan->locks_former_keys = context.locks_former_keys;
   plan->has_locking_read = planned.has_locking_read;

@@ -301,13 +301,17 @@ Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const R
                       Value::String(statement.operation), Value::String(type),
                       Value::String(text)});
     };
-    if (!updates_lookups) {
+    if (!is_analyze) {
       add_row("note", "The storage engine for the table doesn't support " + statement.operation);
       continue;
     }
-    TL_ASSIGN_OR_RETURN(const std::vector<std::string> changes,
-                        UpdateLookupIndexes(*table, request));
-    for (const std::string& change : changes) add_row("note", change);
+    TL_ASSIGN_OR_RETURN(const plan::StatisticsPointer statistics,
+                        request.session.thread().table_analyzer().AnalyzeTable(*table));
+    if (updates_lookups) {
+      TL_ASSIGN_OR_RETURN(const std::vector<std::string> changes,
+                          UpdateLookupIndexes(*table, *statistics, request));
+      for (const std::string& change : changes) add_row("note", change);
+    }
     add_row("status", "OK");
   }
   return request.result.SendTable({"Table", "Op", "Msg_type", "Msg_text"}, rows);

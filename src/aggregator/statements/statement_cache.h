@@ -40,6 +40,11 @@ struct ExecutablePlan {
   size_t allocated_size = 0;  // As the allocator reports it, or zero.
   StatementShape* shape = nullptr;
   planner::FanOutAdvice fan_out_advice;
+  // See planner::StatementPlan and plan_variants.h. A guessed plan gets the inputs of its first
+  // variant.
+  std::vector<catalog::TablePointer> estimated_tables;
+  mutable std::shared_ptr<const optimizer::EstimateInputs> estimate_inputs;
+  std::shared_ptr<ExecutablePlan> guessed_plan;  // Set in a variant.
   bool is_cacheable = false;
   bool is_query = false;
   bool is_select = false;  // Not the query of SET or DO.

@@ -4,6 +4,7 @@
 
 #include "aggregator/sql_thread.h"
 #include "aggregator/statements/planned_statement.h"
+#include "aggregator/table_statistics/plan_variants.h"
 #include "base/errors.h"
 
 // Null without jemalloc, as in tests and sanitizer builds.
@@ -98,6 +99,24 @@ StatusOr<StatementCompiler::StatementPointer> StatementCompiler::Parse(std::stri
 }
 
 StatusOr<std::shared_ptr<ExecutablePlan>> StatementCompiler::Plan(
+    const sql::Statement& statement, const planner::PlanContext& context) {
+  TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> guessed_plan, PlanOnce(statement, context));
+  if (guessed_plan->estimated_tables.empty()) return guessed_plan;
+  const auto statistics = WaitForStatistics(*guessed_plan, context, *thread_);
+  if (!statistics) return guessed_plan;
+  planner::PlanContext estimating_context = context;
+  estimating_context.statistics = &*statistics;
+  StatusOr<std::shared_ptr<ExecutablePlan>> variant = PlanOnce(statement, estimating_context);
+  // Comparing costs takes further planning steps.
+  if (HasErrorCode(variant.status(), errors::kStatementTooLarge)) {
+    variant = std::make_shared<ExecutablePlan>(*guessed_plan);
+    (*variant)->estimate_inputs = std::make_shared<optimizer::EstimateInputs>();
+  }
+  if (variant.ok()) (*variant)->guessed_plan = std::move(guessed_plan);
+  return variant;
+}
+
+StatusOr<std::shared_ptr<ExecutablePlan>> StatementCompiler::PlanOnce(
     const sql::Statement& statement, const planner::PlanContext& context) {
   StatusOr<std::shared_ptr<ExecutablePlan>> plan;
   if (long_statement_ == nullptr) {

@@ -78,6 +78,8 @@ class StatementCompiler {
   // About 0.5 ms.
   static constexpr size_t kMaxInlineNormalizedSize = size_t{32} << 10;
 
+  StatusOr<std::shared_ptr<ExecutablePlan>> PlanOnce(const sql::Statement& statement,
+                                                     const planner::PlanContext& context);
   LongStatement& GetLongStatement();
   void RunStage(absl::FunctionRef<void()> stage);
   void ReleaseLongStatement();

@@ -234,14 +234,28 @@ class ViewQualifier {
     pointer = std::move(node);
   }
 
-  Namespace RewriteFrom(sql::TableReferencePointer& pointer, const Scope* outer) {
+  static void ListJsonTableColumns(const sql::JsonTableColumn& column, Names& names) {
+    if (column.columns.empty()) names.push_back(column.name);
+    for (const sql::JsonTableColumn& child : column.columns) ListJsonTableColumns(child, names);
+  }
+
+  // `lateral` adds the preceding tables to `outer`, if there are any.
+  Namespace RewriteFrom(sql::TableReferencePointer& pointer, const Scope* outer,
+                        const Scope* lateral = nullptr) {
+    if (lateral == nullptr) lateral = outer;
     const auto reference = std::make_shared<sql::TableReference>(*pointer);
     pointer = reference;
-    if (reference->kind == sql::TableReference::Kind::kJoin) return RewriteJoin(*reference, outer);
+    if (reference->kind == sql::TableReference::Kind::kJoin)
+      return RewriteJoin(*reference, outer, lateral);
     Names names;
     std::string database;
-    if (reference->kind == sql::TableReference::Kind::kDerived) {
-      reference->query = RewriteQuery(*reference->query, outer, names);
+    if (reference->kind == sql::TableReference::Kind::kJsonTable) {
+      const Namespace no_columns;
+      Rewrite(reference->document, {lateral, &no_columns});
+      ListJsonTableColumns(*reference->json_table, names);
+    } else if (reference->kind == sql::TableReference::Kind::kDerived) {
+      reference->query =
+          RewriteQuery(*reference->query, reference->is_lateral ? lateral : outer, names);
       if (!reference->columns.empty()) names = reference->columns;
     } else {
       names = ListColumnNames(reference->table, database);
@@ -256,9 +270,11 @@ class ViewQualifier {
     return columns;
   }
 
-  Namespace RewriteJoin(sql::TableReference& join, const Scope* outer) {
-    Namespace first = RewriteFrom(join.left, outer);
-    Namespace second = RewriteFrom(join.right, outer);
+  Namespace RewriteJoin(sql::TableReference& join, const Scope* outer, const Scope* lateral) {
+    Namespace first = RewriteFrom(join.left, outer, lateral);
+    const Scope left_scope{lateral, &first};
+    Namespace second = RewriteFrom(join.right, outer,
+                                   join.join_kind == sql::JoinKind::kRight ? lateral : &left_scope);
     if (std::exchange(join.is_natural, false)) {
       for (const Column& column : first.unqualified) {
         if (FindColumn(second, column.name) != nullptr) join.columns.push_back(column.name);

@@ -333,7 +333,17 @@ void Transfer(Archive& archive, plan::EachPartition& each_partition) {
   Transfer(archive, each_partition.input);
 }
 
-// These two run only on aggregators.
+// These four run only on aggregators.
+template <typename Archive>
+void Transfer(Archive& archive, plan::SortIfSmall& /*sort*/) {
+  archive.Require(false);
+}
+
+template <typename Archive>
+void Transfer(Archive& archive, plan::JsonTable& /*table*/) {
+  archive.Require(false);
+}
+
 template <typename Archive>
 void Transfer(Archive& archive, plan::VirtualScan& /*scan*/) {
   archive.Require(false);

@@ -54,7 +54,7 @@ void BatchedCall::Lookups::AddArguments(size_t lookup, std::string_view inputs,
   }
 }
 
-Status BatchedCall::Lookups::FetchRows() {
+Status BatchedCall::Lookups::FetchRows(size_t max_size) {
   if (partition_searches_) TL_RETURN_IF_ERROR(RouteLookups(*partition_searches_));
   partition_searches_.reset();
   TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
@@ -65,6 +65,7 @@ Status BatchedCall::Lookups::FetchRows() {
     if (!lookup) return OkStatus();
     if (*lookup >= chains_.size()) return MakeMalformedError("row from a leaf");
     frame_.ReadSlots(owner_.remote_.outputs, reader);
+    if (GetUsedSize() > max_size) return OkStatus();
     chains_.AddRow(*lookup);
     TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
     return rows_.SaveRow();

@@ -41,8 +41,10 @@ class BatchedCall {
     bool IsCallFull() const { return argument_size_ >= kMaxArgumentSize; }
     const PartitionArguments& arguments() const { return arguments_; }
 
-    // Runs the pending lookups. It overwrites the slots of the outputs.
-    Status FetchRows();
+    // Runs the pending lookups. It overwrites the slots of the outputs. Once GetUsedSize() exceeds
+    // `max_size`, it drops
+    // the further rows.
+    Status FetchRows(size_t max_size = SIZE_MAX);
     Status VisitRows(size_t lookup, RowConsumer visit) {
       return chains_.VisitRows(lookup, rows_, visit);
     }

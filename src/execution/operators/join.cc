@@ -110,6 +110,10 @@ class BatchedJoinOperator : public Operator {
       left_lookups_.push_back(lookup);
       TL_RETURN_IF_ERROR(left_rows_.SaveRow());
       if (join_.node_.repeats_until_matched) return OkStatus();
+      if (const auto& limit = join_.node_.claim_limit) {
+        TL_ASSIGN_OR_RETURN(const uint64_t end, EvaluateLimitEnd(*limit, frame_));
+        batch_size_ = std::min(end - match_count_, kMaxJoinBatchSize);
+      }
       if (left_rows_.size() < batch_size_ && !lookups_.IsCallFull()) return OkStatus();
       batch_size_ = std::min(batch_size_ * join_.batch_growth_factor_, kMaxJoinBatchSize);
       return JoinBatch();
@@ -134,7 +138,12 @@ class BatchedJoinOperator : public Operator {
 
    private:
     Status JoinLeftRow(size_t lookup) {
-      const auto run_right = [&](RowConsumer visit) { return lookups_.VisitRows(lookup, visit); };
+      const auto run_right = [&](RowConsumer visit) {
+        return lookups_.VisitRows(lookup, [&] {
+          ++match_count_;
+          return visit();
+        });
+      };
       return JoinRow(join_.node_, frame_, run_right, consume_);
     }
 
@@ -143,6 +152,7 @@ class BatchedJoinOperator : public Operator {
     RowConsumer consume_;
     // The batch. It starts with the first row that needs a call.
     size_t batch_size_ = join_.first_batch_size_;
+    uint64_t match_count_ = 0;  // Of all batches.
     RowBuffer left_rows_;
     std::vector<size_t> left_lookups_;
     BatchedCall::Lookups lookups_;

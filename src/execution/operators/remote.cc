@@ -12,19 +12,6 @@
 namespace twinleaf::execution {
 namespace {
 
-// Returns whether `node` is a scan with SKIP LOCKED, or a chain of operators above one.
-bool SkipsLockedRows(const plan::Node& node) {
-  if (const auto* scan = std::get_if<plan::Scan>(&node.operation)) {
-    return scan->lock && scan->lock->wait == plan::RowLock::Wait::kSkipLocked;
-  }
-  return std::visit(
-      [](const auto& operation) {
-        if constexpr (requires { operation.input; }) return SkipsLockedRows(*operation.input);
-        return false;
-      },
-      node.operation);
-}
-
 class RemoteOperator : public Operator {
  public:
   RemoteOperator(const plan::Remote& node, OperatorBuilder& builder)
@@ -41,16 +28,18 @@ class RemoteOperator : public Operator {
   // The sizes of the batches of a join, which therefore need no row of the next page.
   static constexpr int64_t kFirstPageSize = 64;
   static constexpr int64_t kMaxPageSize = 8192;
-  // Other transactions take the candidates of SKIP LOCKED while a page is consumed. Each such row
-  // costs a call, so a statement with long pages would never catch up with those transactions.
-  static constexpr int64_t kFirstCandidatePageSize = 16;
+  // Other transactions take the candidates of SKIP LOCKED while a page is consumed, and only a
+  // new page skips their rows. So each stream returns a part of the limit, which grows slowly.
+  static constexpr int64_t kClaimedRowsPerPageRow = 3;
   static constexpr int64_t kCandidatePageSizeIncrement = 2;
 
   Status ReadPages(const plan::Pagination& pagination, Frame& frame, RowConsumer consume) const {
     Value last_key = Value::Null();
-    const bool reads_candidates = SkipsLockedRows(*node_.fragment);
-    int64_t size = reads_candidates ? kFirstCandidatePageSize : kFirstPageSize;
-    if (pagination.first_page_size != 0) size = pagination.first_page_size;
+    int64_t size = pagination.first_page_size != 0 ? pagination.first_page_size : kFirstPageSize;
+    if (pagination.claim_limit) {
+      TL_ASSIGN_OR_RETURN(const uint64_t limit, EvaluateLimitEnd(*pagination.claim_limit, frame));
+      size = std::min(kMaxPageSize, 1 + static_cast<int64_t>(limit / kClaimedRowsPerPageRow));
+    }
     while (true) {
       frame[pagination.previous_key] = last_key;
       frame[pagination.page_size] = Value::Int(size);
@@ -68,8 +57,9 @@ class RemoteOperator : public Operator {
       });
       if (!has_next_page) return status;
       const int64_t growth_factor = size < kFirstPageSize ? 2 : 4;
-      size = std::min(reads_candidates ? size + kCandidatePageSizeIncrement : growth_factor * size,
-                      kMaxPageSize);
+      size = std::min(
+          pagination.claim_limit ? size + kCandidatePageSizeIncrement : growth_factor * size,
+          kMaxPageSize);
     }
   }
 

@@ -11,23 +11,6 @@
 namespace twinleaf::execution {
 namespace {
 
-class VirtualScanOperator : public Operator {
- public:
-  explicit VirtualScanOperator(plan::VirtualScan node) : node_(std::move(node)) {}
-
-  Status Run(Frame& frame, RowConsumer consume) const override {
-    return frame.statement()->virtual_tables->Scan(*node_.table, [&](RowView row) -> Status {
-      TL_RETURN_IF_ERROR(frame.CountRow());
-      for (const plan::ColumnSlot& column : node_.columns) frame[column.slot] = row[column.column];
-      TL_ASSIGN_OR_RETURN(const bool is_selected, frame.TestCondition(node_.filter));
-      return is_selected ? consume() : OkStatus();
-    });
-  }
-
- private:
-  plan::VirtualScan node_;
-};
-
 class ValuesOperator : public Operator {
  public:
   explicit ValuesOperator(plan::Values node) : node_(std::move(node)) {}
@@ -257,10 +240,6 @@ class EachPartitionOperator : public Operator {
 };
 
 }  // namespace
-
-OperatorPointer MakeOperator(const plan::VirtualScan& node, OperatorBuilder& /*builder*/) {
-  return std::make_unique<VirtualScanOperator>(node);
-}
 
 OperatorPointer MakeOperator(const plan::Values& node, OperatorBuilder& /*builder*/) {
   return std::make_unique<ValuesOperator>(node);

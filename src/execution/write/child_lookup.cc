@@ -116,6 +116,8 @@ StatusOr<std::unique_ptr<const ChildLookup>> ChildLookup::Create(
   lookup->returns_locators_ = codec.index().is_global;
   OperatorBuilder builder(std::move(slot_types), {}, &lookup->layout_);
   lookup->root_ = MakeOperator(remote, builder);
+  lookup->remote_ = std::move(remote);
+  lookup->batched_call_.emplace(lookup->remote_, builder);
   return lookup;
 }
 
@@ -130,6 +132,34 @@ StatusOr<std::vector<Row>> ChildLookup::FindRows(RowView key, Frame& frame,
     return charge.Add(GetRowSize(row));
   }));
   return rows;
+}
+
+StatusOr<std::vector<std::vector<Row>>> ChildLookup::FindRowsOfKeys(std::span<const Row> keys,
+                                                                    Frame& frame,
+                                                                    size_t max_size) const {
+  Frame lookup_frame(layout_, *frame.statement(), *frame.channel(), /*is_single_call=*/false);
+  BatchedCall::Lookups lookups(*batched_call_, lookup_frame);
+  std::vector<std::vector<Row>> results;
+  // A locking call is not repeatable, so the lookups are numbered like the keys.
+  for (const Row& key : keys) {
+    std::ranges::copy(key, lookup_frame.slots().begin());
+    TL_RETURN_IF_ERROR(lookups.FindOrAddLookup().status());
+    if (!lookups.IsCallFull() && &key != &keys.back()) continue;
+    TL_RETURN_IF_ERROR(lookups.FetchRows(max_size));
+    if (lookups.GetUsedSize() > max_size) return results;
+  }
+  const RowView row = lookup_frame.slots().subspan(remote_.inputs.size());
+  size_t size = 0;
+  while (results.size() < keys.size() && size <= max_size) {
+    std::vector<Row>& rows = results.emplace_back();
+    TL_RETURN_IF_ERROR(lookups.VisitRows(results.size() - 1, [&] {
+      size += GetRowSize(row);
+      if (size <= max_size) rows.emplace_back(row.begin(), row.end());
+      return OkStatus();
+    }));
+  }
+  if (size > max_size) results.clear();
+  return results;
 }
 
 }  // namespace twinleaf::execution

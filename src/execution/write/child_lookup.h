@@ -2,11 +2,14 @@
 #define TWINLEAF_EXECUTION_WRITE_CHILD_LOOKUP_H_
 
 #include <memory>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/status.h"
 #include "catalog/table.h"
 #include "execution/frame.h"
+#include "execution/operators/batched_call.h"
 #include "types/value.h"
 
 namespace twinleaf::execution {
@@ -28,10 +31,17 @@ class ChildLookup {
   // Runs within the statement of `frame`, and charges the results to `charge`.
   StatusOr<std::vector<Row>> FindRows(RowView key, Frame& frame, MemoryCharge& charge) const;
 
+  // The same for each of `keys`, in few calls. Returns no element if the rows exceed `max_size`
+  // bytes.
+  StatusOr<std::vector<std::vector<Row>>> FindRowsOfKeys(std::span<const Row> keys, Frame& frame,
+                                                         size_t max_size) const;
+
  private:
   // The slots are the key, then the columns of the child.
   FrameLayout layout_;
   OperatorPointer root_;
+  plan::Remote remote_;
+  std::optional<BatchedCall> batched_call_;
   bool returns_locators_ = false;
 };
 

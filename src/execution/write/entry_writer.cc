@@ -316,7 +316,11 @@ Status RemoteEntryWriter::AddToPrefetch(const IndexCodec& codec, RowView row) {
 }
 
 Status RemoteEntryWriter::PrefetchEntries(const IndexCodec& codec, std::span<const Row> rows) {
-  DiscardPrefetchedEntries();
+  const auto is_known = [&](const Row& row) {
+    codec.EncodeKey(row, &key_buffer());
+    return known_entries_.contains(MakeAddress(Locate(codec, row), key_buffer()));
+  };
+  if (std::ranges::all_of(rows, is_known)) return OkStatus();
   for (const Row& row : rows) TL_RETURN_IF_ERROR(AddToPrefetch(codec, row));
   return Prefetch();
 }

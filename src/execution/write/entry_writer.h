@@ -103,6 +103,8 @@ class EntryWriter {
   virtual Status PrefetchEntries(const IndexCodec& /*codec*/, std::span<const Row> /*rows*/) {
     return OkStatus();
   }
+  // Frees the memory of the prefetched entries.
+  virtual void DiscardPrefetchedEntries() {}
   // Returns whether a Flush() would reveal the mutations to subqueries that must not see them.
   virtual bool HoldsWrites() const { return false; }
 
@@ -185,7 +187,7 @@ class RemoteEntryWriter final : public EntryWriter {
   Status AddToPrefetch(const IndexCodec& codec, RowView row);
   // Takes one call. LockAndGet() then answers for those entries without any.
   Status Prefetch();
-  void DiscardPrefetchedEntries() {
+  void DiscardPrefetchedEntries() override {
     if (held_writes_.empty()) known_entries_.clear();
   }
 

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -12,6 +13,19 @@
 
 namespace twinleaf::execution {
 namespace {
+
+// Returns the rows of `table` in the source rows from `begin` to `end`, exclusive.
+StatusOr<std::vector<Row>> LoadRows(RowBuffer& source_rows, size_t begin, size_t end,
+                                    const WritableTable& table, TargetWriter& writer) {
+  const uint32_t key_position = table.writer.table().GetPrimaryIndex().columns.front().position;
+  std::vector<Row> rows;
+  for (size_t index = begin; index < end; ++index) {
+    TL_RETURN_IF_ERROR(source_rows.RestoreRow(index));
+    // An outer join can have found no row.
+    if (Row row = writer.LoadRow(); !row[key_position].is_null()) rows.push_back(std::move(row));
+  }
+  return rows;
+}
 
 bool StartsCascade(const plan::WriteTarget& target, const WritableTable& table) {
   return std::ranges::any_of(table.children, [&](const ChildLink& link) {
@@ -94,11 +108,29 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
 
   std::vector<size_t> visited_counts(assigned_rows.size());
   RelocatedRows relocated_rows(frame.memory());
+  const bool prefetches_children = node_.is_delete && tables_.size() == 1 &&
+                                   !tables_[0]->children.empty() && source_rows.size() > 1 &&
+                                   frame.statement() != nullptr &&
+                                   frame.statement()->foreign_key_checks;
+  std::optional<ChildPrefetch> prefetch;
+  size_t prefetched_row_count = 0;
   return VisitTargetRows(source_rows, [&](size_t target, size_t source_row) -> Status {
     const size_t assigned_row = assigns_before_writes_ ? visited_counts[target]++ : 0;
     TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame, entries,
                         counts);
     Row row = writer.LoadRow();
+    if (prefetches_children && source_row >= prefetched_row_count) {
+      prefetched_row_count = std::min(source_row + ChildPrefetch::kParentCount, source_rows.size());
+      TL_ASSIGN_OR_RETURN(
+          const std::vector<Row> rows,
+          LoadRows(source_rows, source_row, prefetched_row_count, *tables_[0], writer));
+      entries.DiscardPrefetchedEntries();
+      if (tables_[0]->is_cascade_target) {
+        TL_RETURN_IF_ERROR(entries.PrefetchEntries(tables_[0]->writer.codecs().front(), rows));
+      }
+      TL_RETURN_IF_ERROR(prefetch.emplace(frame, entries).PrefetchDescendants(*tables_[0], rows));
+    }
+    if (prefetch) writer.UseChildPrefetch(&*prefetch);
     Row original_row;
     if (!node_.is_delete && tables_.size() > 1) {
       if (tables_[target]->is_cascade_target) original_row = row;

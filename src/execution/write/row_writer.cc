@@ -1,5 +1,7 @@
 #include "execution/write/row_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -15,7 +17,6 @@ namespace {
 
 // As in MySQL.
 constexpr int kMaxCascadeDepth = 15;
-constexpr size_t kPrefetchedChildCount = 256;
 
 bool AreColumnsEqual(const std::vector<uint32_t>& positions, RowView left, RowView right) {
   return std::ranges::all_of(positions,
@@ -317,11 +318,13 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     }
     Row old_key;
     for (const uint32_t position : link.parent_columns) old_key.push_back(old_row[position]);
-    TL_RETURN_IF_ERROR(entries_.Flush());
     if (is_cascading) {
       TL_RETURN_IF_ERROR(Cascade(link, table.writer.table(), old_key, new_row));
       continue;
     }
+    if (const auto rows = TakePrefetchedChildren(link, old_key, new_row); rows && rows->empty())
+      continue;
+    TL_RETURN_IF_ERROR(entries_.Flush());
     MemoryCharge charge(frame_.memory());
     TL_ASSIGN_OR_RETURN(const std::vector<Row> rows, link.probe->FindRows(old_key, frame_, charge));
     if (rows.empty()) continue;
@@ -332,10 +335,32 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
   return OkStatus();
 }
 
+std::optional<std::vector<Row>> RowWriter::TakePrefetchedChildren(const ChildLink& link,
+                                                                  RowView old_key,
+                                                                  RowView new_row) {
+  if (prefetch_ == nullptr || !new_row.empty()) return std::nullopt;
+  return prefetch_->TakeChildren(link, old_key);
+}
+
+Status RowWriter::PrefetchRows(const ChildLink& link, std::span<Row> rows,
+                               ChildPrefetch* prefetch) {
+  const TableWriter& writer = link.child->writer;
+  TL_RETURN_IF_ERROR(entries_.PrefetchEntries(writer.codecs().front(), rows));
+  if (prefetch == nullptr) return OkStatus();
+  for (Row& row : rows) TL_RETURN_IF_ERROR(writer.LockRow(row, entries_, &row).status());
+  return prefetch->PrefetchDescendants(*link.child, rows);
+}
+
 Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, RowView old_key,
                           RowView new_row) {
   MemoryCharge charge(frame_.memory());
-  TL_ASSIGN_OR_RETURN(std::vector<Row> rows, link.lookup->FindRows(old_key, frame_, charge));
+  std::optional<std::vector<Row>> found_rows = TakePrefetchedChildren(link, old_key, new_row);
+  const bool is_prefetched = found_rows.has_value();
+  if (!is_prefetched) {
+    TL_RETURN_IF_ERROR(entries_.Flush());
+    TL_ASSIGN_OR_RETURN(found_rows, link.lookup->FindRows(old_key, frame_, charge));
+  }
+  std::vector<Row> rows = std::move(found_rows).value_or(std::vector<Row>());
   if (rows.empty()) return OkStatus();
   if (cascade_depth_ + 1 >= kMaxCascadeDepth) {
     return MakeError(errors::kCascadeTooDeep,
@@ -362,18 +387,27 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
   const bool has_actions = std::ranges::any_of(
       child.children, [](const ChildLink& grandchild) { return grandchild.lookup != nullptr; });
 
+  const bool rereads_rows =
+      is_prefetched || link.lookup->returns_locators() || (has_actions && rows.size() > 1);
+  const bool prefetches_children = new_key.empty() && !child.children.empty() && rows.size() > 1 &&
+                                   !(is_prefetched && prefetch_->is_complete());
+  std::optional<ChildPrefetch> prefetch;
+  const absl::Cleanup restore_prefetch = [this, outer = prefetch_] { prefetch_ = outer; };
   ++cascade_depth_;
   for (Row& row : rows) {
     TL_RETURN_IF_ERROR(frame_.CountRow());
     if (const size_t index = &row - rows.data();
-        link.lookup->returns_locators() && index % kPrefetchedChildCount == 0) {
+        (rereads_rows || prefetches_children) && index % ChildPrefetch::kParentCount == 0) {
+      if (!is_prefetched) entries_.DiscardPrefetchedEntries();
+      if (prefetches_children) prefetch_ = &prefetch.emplace(frame_, entries_);
       TL_RETURN_IF_ERROR(
-          entries_.PrefetchEntries(child.writer.codecs().front(),
-                                   {&row, std::min(kPrefetchedChildCount, rows.size() - index)}));
+          PrefetchRows(link, {&row, std::min(ChildPrefetch::kParentCount, rows.size() - index)},
+                       prefetches_children ? prefetch_ : nullptr));
     }
-    if (link.lookup->returns_locators() || (has_actions && &row != &rows.front())) {
+    if (rereads_rows) {
       TL_ASSIGN_OR_RETURN(const bool exists, child.writer.LockRow(row, entries_, &row));
-      if (!exists) continue;
+      // Another key can have set a column of this one to NULL.
+      if (!exists || (is_prefetched && HasNull(link.key->columns, row))) continue;
     }
     // The lookup compares the text of a SET, which can omit the member ''.
     if (!std::ranges::equal(link.key->columns, old_key, [&](uint32_t position, const Value& key) {

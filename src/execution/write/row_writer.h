@@ -3,6 +3,7 @@
 
 #include "base/status.h"
 #include "execution/frame.h"
+#include "execution/write/child_prefetch.h"
 #include "execution/write/entry_writer.h"
 #include "execution/write/relocated_rows.h"
 #include "execution/write/write_graph.h"
@@ -37,6 +38,8 @@ class RowWriter {
                              frame.statement()->foreign_key_checks) {}
 
   EntryWriter& entries() { return entries_; }
+  // For the next deletions. May be null.
+  void set_child_prefetch(ChildPrefetch* prefetch) { prefetch_ = prefetch; }
   void set_relocated_rows(RelocatedRows* rows) { relocated_rows_ = rows; }
 
   // Writes one row. `old_row` is empty for an insertion, and `new_row` for a deletion.
@@ -64,11 +67,18 @@ class RowWriter {
                       bool is_before_write, ptrdiff_t last_index_position = PTRDIFF_MAX);
   Status Cascade(const ChildLink& link, const catalog::Table& parent, RowView old_key,
                  RowView new_row);
+  // Returns ChildPrefetch::TakeChildren() for a deletion, in which `new_row` is empty.
+  std::optional<std::vector<Row>> TakePrefetchedChildren(const ChildLink& link, RowView old_key,
+                                                         RowView new_row);
+  // Prepares the actions on `rows`, which `link` has found. `prefetch` gets their descendants if it
+  // is not null.
+  Status PrefetchRows(const ChildLink& link, std::span<Row> rows, ChildPrefetch* prefetch);
 
   Frame& frame_;
   EntryWriter& entries_;
   bool checks_foreign_keys_;
   RelocatedRows* relocated_rows_ = nullptr;
+  ChildPrefetch* prefetch_ = nullptr;
   bool checks_parents_ = true;
   bool may_skip_row_ = false;
   int cascade_depth_ = 0;

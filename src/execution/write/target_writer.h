@@ -65,6 +65,8 @@ class TargetWriter {
   // `old_row` is current, locked, and in the slots.
   Status UpdateRow(RowView old_row, uint64_t row_number);
   Status DeleteRow(RowView old_row);
+  // Lets DeleteRow() find children in `prefetch`.
+  void UseChildPrefetch(ChildPrefetch* prefetch) { rows_.set_child_prefetch(prefetch); }
 
   Status InsertRow(const NewRow& row, plan::Insert::OnDuplicate on_duplicate,
                    std::span<const plan::Slot> proposed_row);

@@ -13,6 +13,8 @@ constexpr size_t kMaxEstimatedRangeCount = 16;  // Of a longer list, so many sta
 constexpr double kMinTableCost = 64;
 // A scan that locks the whole table loses against any range of a secondary index.
 constexpr double kTableLockFactor = 8;
+// The rows that a filter rejects are often adjacent, so a limit prefers ranges without such rows.
+constexpr double kRejectionFactor = 2.5;
 
 double EstimateEntries(const Source& source, const AccessPath& path, const Estimator& estimator) {
   const catalog::Index& index = source.table->indexes[path.index];
@@ -69,7 +71,8 @@ void EstimatePath(const Source& source, const ExpressionList& conjuncts, const O
   const double search_count = EstimateSearchCount(source, conjuncts, path, estimator);
   if (path.is_ordered) {
     // Each partition reads up to its first match, and some up to the limit.
-    const double read_count = search_count + order.needed_row_count * std::sqrt(1 + search_count);
+    double read_count = search_count + order.needed_row_count * std::sqrt(1 + search_count);
+    if (path.row_count > match_count + 1) read_count *= kRejectionFactor;
     path.cost = std::max(
         1.0, path.cost * (order.has_limit ? read_count / std::max(match_count, read_count + 1)
                                           : kOrderedFactor));

@@ -50,7 +50,7 @@ double EstimateGroupRows(const JoinGroup& group) {
 double EstimateRows(const Source& source, const ExpressionList& conjuncts,
                     const OrderRequest& order) {
   constexpr double kLimitedRowCount = 100;
-  double rows = kTableRowCount;
+  double rows = source.kind == Source::Kind::kJsonTable ? kJsonTableRowCount : kTableRowCount;
   if (source.kind == Source::Kind::kTable) {
     const AccessPath path = ChooseAccessPath(source, conjuncts, order);
     return path.is_ordered && order.has_limit ? std::max(1.0, path.row_count / kLimitedRowCount)

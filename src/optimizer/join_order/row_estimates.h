@@ -6,6 +6,8 @@
 
 namespace twinleaf::optimizer {
 
+inline constexpr double kJsonTableRowCount = 10;
+
 // Returns the rows of `source` that pass `conjuncts`, or fewer if an index lets it stop at the
 // limit of `order`.
 double EstimateRows(const Source& source, const ExpressionList& conjuncts,

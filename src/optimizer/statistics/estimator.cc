@@ -14,6 +14,7 @@ using expression::FunctionId;
 
 // For the conditions that no histogram covers.
 constexpr double kEqualitySelectivity = 0.05;
+constexpr double kFulltextSelectivity = 1e-3;
 constexpr double kOtherSelectivity = 0.3;
 constexpr double kMinNegationSelectivity = 1e-3;
 // Of a longer IN list or disjunction, this many terms stand for all.
@@ -27,6 +28,7 @@ bool IsSimpleBound(const std::optional<plan::Bound>& bound) {
 }
 
 double GuessSelectivity(const Expression& condition) {
+  if (condition->IsCall(FunctionId::kFulltextMatch)) return kFulltextSelectivity;
   return condition->IsCall({FunctionId::kEqual, FunctionId::kLike}) ? kEqualitySelectivity
                                                                     : kOtherSelectivity;
 }

@@ -149,7 +149,7 @@ Status JoinPlanner::JoinSource(const JoinStep& step, Stream& left) {
   const double row_count = std::max(1.0, left.row_count * step.match_count);
   double cost = left.cost + right.cost;
   bool is_hashed = true;
-  const bool needs_lookups = RunsForEachLookup(step.source);
+  const bool needs_lookups = RunsForEachLookup(step.source) || !step.source.lateral_slots.empty();
   if (needs_lookups || (!links.empty() && (step.source.kind == Source::Kind::kTable ||
                                            (lookup_depth_ < kMaxLookupDepth &&
                                             statement_.volatile_call_count == 0)))) {

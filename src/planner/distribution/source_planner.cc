@@ -5,6 +5,7 @@
 
 #include "logical/traversal.h"
 #include "logical/volatile_tables.h"
+#include "optimizer/join_order/row_estimates.h"
 #include "optimizer/rewrite/predicate_pushdown.h"
 #include "planner/distribution/expression_planner.h"
 #include "planner/distribution/hash_keys.h"
@@ -41,6 +42,8 @@ StatusOr<Stream> SourcePlanner::PlanNestedSource(const Source& source,
   switch (source.kind) {
     case Source::Kind::kVirtual:
       return PlanVirtualTable(source, conjuncts);
+    case Source::Kind::kJsonTable:
+      return PlanJsonTable(source, conjuncts);
     case Source::Kind::kTable:
       return PlanBufferedTable(source, conjuncts);
     case Source::Kind::kOuterJoin:
@@ -67,6 +70,18 @@ StatusOr<Stream> SourcePlanner::PlanVirtualTable(const Source& source,
                          expression::MakeConjunction(conjuncts)};
   TL_RETURN_IF_ERROR(expressions_.Lower({&scan.filter}, stream));
   stream.node = MakeNode(std::move(scan));
+  return stream;
+}
+
+StatusOr<Stream> SourcePlanner::PlanJsonTable(const Source& source,
+                                              const ExpressionList& conjuncts) {
+  Stream stream{.produced_slots = source.slots,
+                .row_count = optimizer::kJsonTableRowCount,
+                .cost = optimizer::kJsonTableRowCount};
+  plan::JsonTable table = source.json_table;
+  TL_ASSIGN_OR_RETURN(table.document, expressions_.LowerForAggregator(table.document));
+  stream.node = MakeNode(std::move(table));
+  TL_RETURN_IF_ERROR(expressions_.ApplyFilter(conjuncts, stream));
   return stream;
 }
 

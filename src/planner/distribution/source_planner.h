@@ -34,6 +34,7 @@ class SourcePlanner {
  private:
   StatusOr<Stream> PlanNestedSource(const Source& source, const ExpressionList& conjuncts);
   StatusOr<Stream> PlanVirtualTable(const Source& source, const ExpressionList& conjuncts);
+  StatusOr<Stream> PlanJsonTable(const Source& source, const ExpressionList& conjuncts);
   // These two keep the rows of `source` on the aggregator from their first use.
   StatusOr<Stream> PlanBufferedTable(const Source& source, const ExpressionList& conjuncts);
   StatusOr<Stream> PlanBufferedQuery(const Source& source, const ExpressionList& conjuncts);

@@ -97,7 +97,8 @@ void ApplyBatchedJoin(plan::Join::Kind kind, Stream lookup, Stream& left) {
                                   .first_batch_size = GetFirstBatchSize(left)});
 }
 
-void ApplyPagination(SlotTable& slots, Stream& stream) {
+void ApplyPagination(SlotTable& slots, Stream& stream,
+                     const std::optional<plan::RowLimit>& claim_limit) {
   const auto* scan = std::get_if<plan::Scan>(&stream.node->operation);
   if (scan == nullptr || !stream.IsSplit() || !(stream.is_ordered || stream.needed_row_count) ||
       scan->key_slot || (scan->lock && scan->lock->is_acquired)) {
@@ -108,7 +109,8 @@ void ApplyPagination(SlotTable& slots, Stream& stream) {
                                     .previous_key = slots.Add(key_type, "previous index key"),
                                     .page_size = slots.Add(DataType::BigInt(), "page size"),
                                     // Each leaf thread returns a page.
-                                    .first_page_size = (GetFirstBatchSize(stream) + 1) / 2};
+                                    .first_page_size = (GetFirstBatchSize(stream) + 1) / 2,
+                                    .claim_limit = claim_limit};
   const std::vector<plan::SortKey> order = {
       {pagination.key, scan->direction == ScanDirection::kBackward}};
   const plan::RowLimit page{slots.MakeReference(pagination.page_size)};

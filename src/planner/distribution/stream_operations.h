@@ -27,7 +27,9 @@ plan::NodePointer MakeBatchable(const plan::NodePointer& node);
 
 // If `stream` is a scan of several partitions that is ordered or has `needed_row_count`, and takes
 // no locks, closes it so that it keeps its order and reads only as far as its consumer does.
-void ApplyPagination(SlotTable& slots, Stream& stream);
+// See plan::Pagination for `claim_limit`.
+void ApplyPagination(SlotTable& slots, Stream& stream,
+                     const std::optional<plan::RowLimit>& claim_limit = {});
 
 }  // namespace twinleaf::planner
 

@@ -116,6 +116,7 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
   scan.key_slot = source.key_slot;
   scan.last_key = source.last_key;
   scan.fulltext_searches = std::move(fulltext_searches);
+  if (!scan.fulltext_searches.empty()) stream.needed_row_count.reset();
   if (source.table->indexes[path.index].is_global) {
     SlotSet entry_slots = GetLocatorSlots(source);
     if (stream.route.keys.empty()) {

@@ -95,14 +95,11 @@ plan::NodePointer TakeFirstRows(Stream stream, const std::vector<plan::SortKey>&
 std::vector<plan::NodePointer> PlanCandidatePasses(const Stream& rows,
                                                    const std::vector<plan::SortKey>& keys,
                                                    const plan::RowLimit& limit, SlotTable& slots) {
-  std::vector<plan::NodePointer> passes = {TakeFirstRows(rows, keys, limit)};
   Stream pages = rows;
   pages.is_ordered |= keys.empty();
-  ApplyPagination(slots, pages);
-  if (rows.is_open && !pages.is_open) {
-    passes.push_back(std::move(pages.node));
-    return passes;
-  }
+  ApplyPagination(slots, pages, limit);
+  if (rows.is_open && !pages.is_open) return {std::move(pages.node)};
+  std::vector<plan::NodePointer> passes = {TakeFirstRows(rows, keys, limit)};
   for (const int64_t spare_count : kSpareCandidateCounts) {
     const plan::RowLimit wide_limit{limit.count, expression::MakeConstant(Value::Int(spare_count))};
     passes.push_back(TakeFirstRows(rows, keys, wide_limit));
@@ -287,7 +284,11 @@ StatusOr<Stream> LockPlanner::PlanSkippingLocks(const LogicalQuery& query, const
   TL_ASSIGN_OR_RETURN(Stream lookup, joins_.PlanGroup(std::move(pinned), {}, {}));
   TL_RETURN_IF_ERROR(expressions_.ApplyResidual(lookup));
   plan::Join join{.left = std::move(rows.node)};
-  if (lookup.is_open && !stops_early) join.batched_left_slots.emplace();
+  if (lookup.is_open && ReadsPrefix(query) && group.sources.size() == 1 &&
+      summary.reference_tables.empty()) {
+    join.claim_limit = query.limit;
+  }
+  if (lookup.is_open && (!stops_early || join.claim_limit)) join.batched_left_slots.emplace();
   lookup.Close();
   join.right = std::move(lookup.node);
   rows.node = MakeNode(std::move(join));

@@ -92,7 +92,7 @@ class JoinReader {
 
   TableReferencePointer ReadFactor() {
     const TokenStream::NestingGuard guard(tokens_);
-    tokens_.RefuseAny({"LATERAL", "JSON_TABLE", "{ OJ"});
+    tokens_.RefuseAny({"{ OJ"});
     if (tokens_.Is("(") && !IsQueryAt(tokens_, 1)) {
       return ReadParenthesized(tokens_, [this](TokenStream&) { return ReadCommaList(); });
     }
@@ -101,7 +101,12 @@ class JoinReader {
                              "Too many tables; a join can have only {} tables", kMaxJoinedTables));
     }
     auto factor = std::make_shared<TableReference>();
-    if (tokens_.Is("(")) {
+    if (tokens_.Accept("JSON_TABLE")) {
+      ReadJsonTable(tokens_, *factor);
+      return factor;
+    }
+    factor->is_lateral = tokens_.Accept("LATERAL");
+    if (factor->is_lateral || tokens_.Is("(")) {
       factor->kind = TableReference::Kind::kDerived;
       factor->query = ReadParenthesized(tokens_, ReadQuery);
       factor->alias = ReadOptionalAlias(tokens_);

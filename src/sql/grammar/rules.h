@@ -88,8 +88,15 @@ WindowSpecification ReadWindowSpecification(TokenStream& tokens);
 // type_rules.cc
 
 TypeName ReadColumnType(TokenStream& tokens);
+// Returns a phrase for which ReadColumnType() gives `kind`.
+std::string_view GetColumnTypeName(TypeName::Kind kind);
 TypeName ReadCastType(TokenStream& tokens);
 bool AcceptCharacterSetKeyword(TokenStream& tokens);
+
+// json_table_rules.cc
+
+// Reads what follows the keyword JSON_TABLE.
+void ReadJsonTable(TokenStream& tokens, TableReference& table);
 
 // query_rules.cc
 

@@ -116,6 +116,10 @@ bool AcceptCharacterSetKeyword(TokenStream& tokens) {
   return tokens.AcceptAny({"CHARACTER SET", "CHARSET", "CHAR SET"});
 }
 
+std::string_view GetColumnTypeName(TypeName::Kind kind) {
+  return std::ranges::find(kTypeSpellings, kind, &TypeSpelling::kind)->phrase;
+}
+
 TypeName ReadColumnType(TokenStream& tokens) {
   if (tokens.AcceptAny({"BOOL", "BOOLEAN"})) return {.kind = Kind::kTinyInt, .length = 1};
   TypeName type{.kind = ReadTypeKind(tokens)};

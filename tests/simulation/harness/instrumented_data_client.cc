@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "execution/fragment/program_kinds.h"
 
 namespace twinleaf::simulation {
 
@@ -16,8 +17,11 @@ class InstrumentedDataClient::Session final : public access::DataSession {
       const std::shared_ptr<const access::Program>& program, std::string_view shared_arguments,
       std::span<const access::Target> targets) override {
     TL_CHECK(remaining_call_count_-- > 0, "a statement with is_single_call made a second call");
-    ++owner_->call_count_;
-    owner_->target_count_ += targets.size();
+    // A table sample belongs to no statement.
+    if (!program->code.starts_with(execution::MakeProgramHeader(execution::ProgramKind::kSample))) {
+      ++owner_->call_count_;
+      owner_->target_count_ += targets.size();
+    }
     for (const access::Target& target : targets) {
       if (!owner_->unavailable_partitions_.contains(target.partition)) continue;
       return MakeError(errors::kRetryable, "Partition {} is unavailable", target.partition);

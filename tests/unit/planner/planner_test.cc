@@ -108,7 +108,8 @@ TEST_F(PlannerTest, ListsRequiredPrivileges) {
 TEST_F(PlannerTest, ReadsOnlyUsedColumns) {
   const StatementPlan planned = Plan("SELECT id FROM items WHERE title = 'pen'");
   const auto& query = std::get<plan::Query>(planned.statement.body);
-  EXPECT_EQ(std::get<plan::Remote>(query.root->operation).outputs, query.outputs);
+  const auto& sort = std::get<plan::SortIfSmall>(query.root->operation);
+  EXPECT_EQ(std::get<plan::Remote>(sort.input->operation).outputs, query.outputs);
 }
 
 TEST_F(PlannerTest, VariablesPreventCaching) {
