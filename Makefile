@@ -41,7 +41,7 @@ test: test-fast
 	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(FAULT_WORKERS) tests/faults/test_faults.py
 
 sanitize: configure
-	scripts/run-sanitizers $(JOBS)
+	scripts/run-sanitizers $(JOBS) build unit cluster
 
 lint: configure
 	scripts/install-packages scripts/packages.txt

@@ -31,6 +31,12 @@ def pytest_configure():
             raise pytest.UsageError(f"CI is set, but {program} is missing; .ci/run installs it")
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the longest modules first, so that parallel workers finish together."""
+    names = ("heavy_clients", "differential", "concurrency", "input_limits")
+    items.sort(key=lambda item: item.path.stem.removeprefix("test_") not in names)
+
+
 @contextlib.contextmanager
 def run_cluster(base_port, **options):
     # Below the build directory, because the log needs a file system with direct I/O.

@@ -238,7 +238,12 @@ StatusOr<Expression> ExpressionBinder::BindColumnFunction(const sql::Expression&
 
 StatusOr<Expression> ExpressionBinder::BindOperator(const sql::Expression& node, Scope& scope) {
   if (node.op == Operator::kIn) return BindIn(node, scope);
-  if (!IsComparison(node.op)) return BindCall(GetOperatorFunction(node.op), node, scope);
+  if (!IsComparison(node.op)) {
+    TL_ASSIGN_OR_RETURN(Expression call, BindCall(GetOperatorFunction(node.op), node, scope));
+    const bool needs_sign = state_.context.settings.has_signed_subtraction &&
+                            call->IsCall(FunctionId::kSubtract) && call->type().is_unsigned;
+    return needs_sign ? MakeCall(FunctionId::kSignedSubtract, call->arguments()) : call;
+  }
   TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
   return CompareRows(node.op, rows[0], rows[1], state_.IsStored());
 }

@@ -41,6 +41,7 @@ struct PlanSettings {
   bool only_full_group_by = true;
   // Whether omitting a NOT NULL column without a default is error 1364.
   bool is_strict = true;
+  bool has_signed_subtraction = false;  // NO_UNSIGNED_SUBTRACTION
 };
 
 // Returns the definition of a generated table, or null. `name` is as the user wrote it.

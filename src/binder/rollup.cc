@@ -60,6 +60,7 @@ class RollupBinder {
       output.slot = statement_.slots.Add(output.column.type, output.column.name);
     }
     if (query_.having != nullptr) TL_RETURN_IF_ERROR(Substitute(query_.having));
+    for (LogicalWindow& window : query_.windows) TL_RETURN_IF_ERROR(SubstituteInWindow(window));
     for (OrderKey& key : query_.order) {
       TL_RETURN_IF_ERROR(Substitute(key.value));
       key.value = RemoveMembers(key.value);
@@ -155,6 +156,27 @@ class RollupBinder {
     return statement_.ChargeCopy(value);
   }
 
+  Status SubstituteInWindow(LogicalWindow& window) const {
+    for (Expression& key : window.partition_keys) TL_RETURN_IF_ERROR(Substitute(key));
+    for (OrderKey& key : window.order_keys) TL_RETURN_IF_ERROR(Substitute(key.value));
+    for (plan::WindowFunction& function : window.functions) {
+      for (Expression& argument : function.arguments) TL_RETURN_IF_ERROR(Substitute(argument));
+      for (plan::FrameBound* bound : {&function.start, &function.end}) {
+        if (bound->value != nullptr) TL_RETURN_IF_ERROR(Substitute(bound->value));
+      }
+      if (function.aggregate == nullptr) continue;
+      expression::AggregateCall call = function.aggregate->call();
+      for (Expression& argument : call.arguments) TL_RETURN_IF_ERROR(Substitute(argument));
+      TL_ASSIGN_OR_RETURN(function.aggregate, expression::MakeAggregate(std::move(call)));
+    }
+    // Peers stay in the order of the rollup.
+    for (size_t i = 0; i < rollup_.keys.size(); ++i) {
+      window.tie_breakers.push_back(is_rolled_up_[i]);
+      window.tie_breakers.push_back(statement_.slots.MakeReference(rollup_.keys[i]));
+    }
+    return OkStatus();
+  }
+
   Expression FindSubstitute(const Expression& node) const {
     if (const std::optional<size_t> key = FindKey(node))
       return statement_.slots.MakeReference(rollup_.keys[*key]);
@@ -213,7 +235,6 @@ StatusOr<LogicalQuery> MergeEqualColumns(const Scope& scope) {
 
 Status BindRollup(Scope& scope, LogicalStatement& statement) {
   constexpr size_t kMaxKeyCount = plan::GroupingSets::kMaxKeyCount;
-  if (!scope.query->windows.empty()) return MakeUnsupportedError("window functions WITH ROLLUP");
   if (scope.query->group_keys.size() > kMaxKeyCount) {
     return MakeUnsupportedError(fmt::format("ROLLUP of more than {} keys", kMaxKeyCount));
   }

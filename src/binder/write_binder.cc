@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors_adoption.h"
+#include "base/errors_lead.h"
 #include "expression/coercion/coercion.h"
 
 namespace twinleaf::binder {
@@ -16,6 +17,34 @@ StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view st
   }
   return MakeError(errors::kTableNotUpdatable, "The target table {} of the {} is not updatable",
                    column.table_alias, statement_name);
+}
+
+// Puts the targets that share a table into the order of FROM. Fails if one of them assigns to a key
+// by which another finds its row. `sources` has an element for each of `targets`.
+Status OrderAliasesOfOneTable(std::vector<Source*>& sources,
+                              std::vector<plan::WriteTarget>& targets) {
+  const auto assigns_key = [](const plan::WriteTarget& target) {
+    return std::ranges::any_of(target.assignments, [&](const plan::Assignment& assignment) {
+      return std::ranges::count(target.table->shard_key, assignment.column) != 0 ||
+             std::ranges::count(target.table->GetPrimaryIndex().columns, assignment.column,
+                                &catalog::IndexColumn::position) != 0;
+    });
+  };
+  for (size_t i = 0; i < sources.size(); ++i) {
+    for (size_t j = i + 1; j < sources.size(); ++j) {
+      if (sources[i]->table != sources[j]->table) continue;
+      if (assigns_key(targets[i]) || assigns_key(targets[j])) {
+        return MakeError(errors::kKeyUpdatedUnderTwoAliases,
+                         "Primary key/shard key update is not allowed since the table is updated "
+                         "both as '{}' and '{}'.",
+                         sources[i]->alias, sources[j]->alias);
+      }
+      if (sources[i]->first_slot < sources[j]->first_slot) continue;
+      std::swap(sources[i], sources[j]);
+      std::swap(targets[i], targets[j]);
+    }
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -136,10 +165,6 @@ StatusOr<std::vector<Source*>> WriteBinder::BindUpdateTargets(
     TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(column, "UPDATE"));
     const size_t index = std::ranges::find(sources, source) - sources.begin();
     if (index == sources.size()) {
-      if (std::ranges::any_of(sources,
-                              [&](Source* other) { return other->table == source->table; })) {
-        return MakeUnsupportedError("updating one table under two aliases");
-      }
       sources.push_back(source);
       TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kUpdate, modify));
     }
@@ -150,6 +175,7 @@ StatusOr<std::vector<Source*>> WriteBinder::BindUpdateTargets(
     AddAll(Subtract(GetSlots(modify.targets[index].assignments.back().value), source->slots),
            &foreign_reads);
   }
+  TL_RETURN_IF_ERROR(OrderAliasesOfOneTable(sources, modify.targets));
   return sources;
 }
 

@@ -128,6 +128,9 @@ struct StatementContext {
   // Foreign key checks do what planner::PlanContext::locks_former_keys says.
   bool locks_former_keys = false;
   bool no_auto_value_on_zero = false;
+  // Generated values are the offset plus a multiple of the increment.
+  uint16_t auto_increment_increment = 1;
+  uint16_t auto_increment_offset = 1;
   // The client set CLIENT_FOUND_ROWS, so an unchanged row counts as affected.
   bool count_found_rows = false;
   uint32_t max_recursion_depth = 1000;  // cte_max_recursion_depth

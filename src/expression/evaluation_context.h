@@ -58,6 +58,9 @@ class SessionAccess {
   virtual std::string_view GetDatabase() const = 0;     // Empty if none is selected.
   virtual std::string_view GetUser() const = 0;         // "name@host" of the client.
   virtual std::string_view GetCurrentUser() const = 0;  // "name@host" of the account.
+  virtual std::string GetCurrentRoles() const = 0;
+  // Returns a number that no other call in the cluster returns.
+  virtual uint64_t CreateUniqueNumber() = 0;
   virtual std::string_view GetServerVersion() const = 0;
   virtual uint64_t GetConnectionId() const = 0;
   virtual uint64_t GetLastInsertId() const = 0;

@@ -17,10 +17,10 @@ namespace {
 // Functions of MySQL that get error 1235 instead of "does not exist".
 bool IsUnsupportedFunction(std::string_view name) {
   static constexpr std::string_view kNames =
-      " benchmark coercibility compress current_role export_set "
+      " benchmark coercibility compress export_set "
       "extractvalue format_bytes is_ipv4_compat is_ipv4_mapped json_schema_valid "
       "json_storage_free json_storage_size load_file name_const point soundex "
-      "uncompress uncompressed_length updatexml uuid_short weight_string ";
+      "uncompress uncompressed_length updatexml weight_string ";
   const std::string lower_name = ToLowerAscii(name);
   return lower_name.starts_with("st_") ||
          kNames.find(" " + lower_name + " ") != std::string_view::npos;

@@ -75,6 +75,7 @@ enum class FunctionId : uint16_t {
   kUnixTimestamp,
   kFromUnixtime,
   kConvertTz,
+  kAtTimeZone,
   kDate,
   kTime,
   kTimestamp,
@@ -240,6 +241,8 @@ enum class FunctionId : uint16_t {
   kDatabase,
   kUser,
   kCurrentUser,
+  kCurrentRole,
+  kUuidShort,
   kVersion,
   kConnectionId,
   kRowCount,
@@ -336,6 +339,7 @@ enum class FunctionId : uint16_t {
   kUtf8Operand,
   kYearInput,
   kYearOperand,
+  kSignedSubtract,
 
   kEnd,
 };

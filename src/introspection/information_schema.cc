@@ -14,6 +14,7 @@ bool IsInformationSchema(std::string_view database) {
 }
 
 catalog::TablePointer FindVirtualTable(std::string_view database, std::string_view name) {
+  if (database == "mysql") return FindGrantTable(name);
   const bool is_performance_schema = database == "performance_schema";
   if (!is_performance_schema && !IsInformationSchema(database) &&
       (database != "sys" || name != "innodb_lock_waits")) {

@@ -24,7 +24,7 @@ namespace twinleaf::introspection {
 bool IsInformationSchema(std::string_view database);
 
 // A planner::VirtualTableFinder. It also finds the variable and status tables under the name of
-// performance_schema.
+// performance_schema, and the grant tables of the database mysql.
 catalog::TablePointer FindVirtualTable(std::string_view database, std::string_view name);
 
 // The tables whose rows the MySQL server supplies. The comments list their columns; any value can
@@ -54,6 +54,9 @@ class SessionSource {
 
   // May suspend the fiber.
   virtual StatusOr<std::vector<Row>> ListRows(SessionTable table) = 0;
+
+  // For a table of privilege_tables.cc.
+  virtual StatusOr<std::vector<Row>> ListPrivilegeRows(const catalog::Table& table) = 0;
 
   // Returns whether the user has any privilege on the table, or within the database if `table` is
   // empty. Other objects are left out.

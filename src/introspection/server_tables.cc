@@ -10,10 +10,7 @@ namespace {
 
 template <SessionTable kTable>
 void GenerateSessionRows(MetadataSource& source, RowWriter& writer) {
-  StatusOr<std::vector<Row>> rows = source.session().ListRows(kTable);
-  writer.Fail(rows.status());
-  if (!rows.ok()) return;
-  for (Row& row : *rows) writer.AddValues(std::move(row));
+  writer.AddRows(source.session().ListRows(kTable));
 }
 
 void GenerateCharacterSets(MetadataSource& /*source*/, RowWriter& writer) {

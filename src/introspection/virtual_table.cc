@@ -19,7 +19,8 @@ constexpr uint32_t kValueLength = 16383;
 const std::vector<VirtualTable>& GetAllTables() {
   static const auto tables = [] {
     std::vector<VirtualTable> all;
-    for (const auto group : {GetSchemaTables(), GetServerTables(), GetClusterTables()}) {
+    for (const auto group :
+         {GetSchemaTables(), GetServerTables(), GetClusterTables(), GetPrivilegeTables()}) {
       all.insert(all.end(), group.begin(), group.end());
     }
     return all;
@@ -66,8 +67,19 @@ const catalog::Database& GetInformationSchemaDatabase() {
   return database;
 }
 
+catalog::TablePointer FindGrantTable(std::string_view name) {
+  const std::span<const VirtualTable> tables = GetGrantTables();
+  const auto found = std::ranges::find(tables, name, &VirtualTable::name);
+  if (found == tables.end()) return nullptr;
+  return DefineTable(*found, GetAllTables().size() + (found - tables.begin()),
+                     {"mysql", GetInformationSchemaDatabase().collation});
+}
+
 const VirtualTable& GetVirtualTable(const catalog::Table& definition) {
-  return GetAllTables().at(definition.id);
+  const size_t first_grant_table_id = GetAllTables().size();
+  return definition.id < first_grant_table_id
+             ? GetAllTables()[definition.id]
+             : GetGrantTables()[definition.id - first_grant_table_id];
 }
 
 const topology::ClusterStatus& MetadataSource::GetClusterStatus() {
@@ -127,6 +139,11 @@ void RowWriter::AddRow(std::initializer_list<Cell> cells) {
   row.reserve(table_.columns.size());
   for (const Cell& cell : cells) row.push_back(cell.value);
   AddValues(std::move(row));
+}
+
+void RowWriter::AddRows(StatusOr<std::vector<Row>> rows) {
+  if (!rows.ok()) return Fail(rows.status());
+  for (Row& row : *rows) AddValues(std::move(row));
 }
 
 void RowWriter::AddValues(Row row) {

@@ -82,6 +82,8 @@ class RowWriter {
   // Missing trailing values are NULL.
   void AddRow(std::initializer_list<Cell> cells);
   void AddValues(Row row);
+  void AddRows(StatusOr<std::vector<Row>> rows);
+  const catalog::Table& table() const { return table_; }
   void Fail(const Status& status) { status_.Update(status); }
   const Status& status() const { return status_; }
 
@@ -100,12 +102,16 @@ struct VirtualTable {
   void (*generate_rows)(MetadataSource& source, RowWriter& writer) = nullptr;
 };
 
-std::span<const VirtualTable> GetSchemaTables();   // schema_tables.cc
-std::span<const VirtualTable> GetServerTables();   // server_tables.cc
-std::span<const VirtualTable> GetClusterTables();  // cluster_tables.cc
+std::span<const VirtualTable> GetSchemaTables();     // schema_tables.cc
+std::span<const VirtualTable> GetServerTables();     // server_tables.cc
+std::span<const VirtualTable> GetClusterTables();    // cluster_tables.cc
+std::span<const VirtualTable> GetPrivilegeTables();  // privilege_tables.cc
+std::span<const VirtualTable> GetGrantTables();      // The same, for the database mysql.
 
 // The definitions of all virtual tables. Their ids are positions for GetVirtualTable().
 const catalog::Database& GetInformationSchemaDatabase();
+// Returns null for an unknown `name`.
+catalog::TablePointer FindGrantTable(std::string_view name);
 const VirtualTable& GetVirtualTable(const catalog::Table& definition);
 
 }  // namespace twinleaf::introspection

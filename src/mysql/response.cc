@@ -53,6 +53,12 @@ void AppendSchemaChange(std::string_view database, std::string* state_changes) {
   *state_changes += kSchemaType + EncodeFields({EncodeFields({database})});
 }
 
+void AddStateChangeFlag(std::string* state_changes) {
+  constexpr char kStateChangeType = 2;
+  const std::string entry = kStateChangeType + EncodeFields({"1"});
+  if (!state_changes->starts_with(entry)) state_changes->insert(0, entry);
+}
+
 void AppendVariableChange(std::string_view name, std::string_view value,
                           std::string* state_changes) {
   constexpr char kVariableType = 0;

@@ -25,6 +25,7 @@ struct Completion {
 
 // These add one entry to the `state_changes` of a Completion.
 void AppendSchemaChange(std::string_view database, std::string* state_changes);
+void AddStateChangeFlag(std::string* state_changes);
 void AppendVariableChange(std::string_view name, std::string_view value,
                           std::string* state_changes);
 

@@ -183,6 +183,7 @@ struct ShowStatement {
   VariableScope scope = VariableScope::kDefault;
   TableName table;  // Only `table.database` for the kinds that take a database.
   std::optional<UserName> user;
+  std::vector<UserName> roles;  // Of SHOW GRANTS ... USING.
   std::optional<std::string> like;
   ExpressionPointer where;
   Limit limit;
@@ -216,7 +217,26 @@ struct AccountStatement {
   std::vector<std::string> privileges;
   TableName object;  // Either part can be "*". An empty database is the current one.
   bool with_grant_option = false;
-  bool revokes_all_objects = false;  // REVOKE ALL without ON: every grant of the accounts.
+  bool revokes_all_objects = false;     // REVOKE ALL without ON: every grant of the accounts.
+  std::vector<UserName> default_roles;  // Of CREATE USER, which also grants them.
+};
+
+// A role is a locked account, so CREATE ROLE and DROP ROLE are AccountStatements.
+struct RoleStatement {
+  enum class Kind : uint8_t { kGrant, kRevoke, kSetDefault, kSet, kReset /* SET ROLE DEFAULT */ };
+
+  Kind kind = Kind::kGrant;
+  std::vector<UserName> roles;
+  std::vector<UserName> accounts;
+  bool selects_other_roles = false;  // ALL, or ALL EXCEPT `roles`.
+  bool with_admin_option = false;
+  bool if_exists = false;
+};
+
+struct DropStoredProgramStatement {
+  std::string type;  // "TRIGGER", "PROCEDURE", "FUNCTION" or "EVENT".
+  bool if_exists = false;
+  TableName name;
 };
 
 struct ClusterStatement {
@@ -252,7 +272,8 @@ struct Statement {
                UseStatement, DoStatement, SetStatement, SetTransactionStatement,
                TransactionStatement, LockTablesStatement, LockInstanceStatement,
                ReplicationStatement, KillStatement, FlushStatement, TableMaintenanceStatement,
-               AccountStatement, ClusterStatement, PrepareStatement>
+               AccountStatement, RoleStatement, DropStoredProgramStatement, ClusterStatement,
+               PrepareStatement>
       node;
   uint32_t parameter_count = 0;
 };

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/errors.h"
+#include "base/errors_lead.h"
 #include "catalog/entry_format.h"
 #include "sql/formatter.h"
 #include "types/collation.h"
@@ -14,28 +14,30 @@ namespace {
 
 constexpr std::string_view kAccountPrefix = "account/";
 
-constexpr std::pair<Privileges, std::string_view> kPrivilegeNames[] = {
-    {privilege::kSelect, "SELECT"},
-    {privilege::kInsert, "INSERT"},
-    {privilege::kUpdate, "UPDATE"},
-    {privilege::kDelete, "DELETE"},
-    {privilege::kCreate, "CREATE"},
-    {privilege::kDrop, "DROP"},
-    {privilege::kReload, "RELOAD"},
-    {privilege::kProcess, "PROCESS"},
-    {privilege::kReferences, "REFERENCES"},
-    {privilege::kIndex, "INDEX"},
-    {privilege::kAlter, "ALTER"},
-    {privilege::kSuper, "SUPER"},
-    {privilege::kLockTables, "LOCK TABLES"},
-    {privilege::kReplicationSlave, "REPLICATION SLAVE"},
-    {privilege::kReplicationClient, "REPLICATION CLIENT"},
-    {privilege::kCreateView, "CREATE VIEW"},
-    {privilege::kShowView, "SHOW VIEW"},
-    {privilege::kCreateUser, "CREATE USER"},
-    {privilege::kTrigger, "TRIGGER"},
-    {privilege::kBackupAdmin, "BACKUP_ADMIN"},
-    {privilege::kGrantOption, "GRANT OPTION"},
+constexpr PrivilegeDefinition kPrivilegeNames[] = {
+    {privilege::kSelect, "SELECT", "Select_priv"},
+    {privilege::kInsert, "INSERT", "Insert_priv"},
+    {privilege::kUpdate, "UPDATE", "Update_priv"},
+    {privilege::kDelete, "DELETE", "Delete_priv"},
+    {privilege::kCreate, "CREATE", "Create_priv"},
+    {privilege::kDrop, "DROP", "Drop_priv"},
+    {privilege::kReload, "RELOAD", "Reload_priv"},
+    {privilege::kProcess, "PROCESS", "Process_priv"},
+    {privilege::kReferences, "REFERENCES", "References_priv"},
+    {privilege::kIndex, "INDEX", "Index_priv"},
+    {privilege::kAlter, "ALTER", "Alter_priv"},
+    {privilege::kShowDatabases, "SHOW DATABASES", "Show_db_priv"},
+    {privilege::kSuper, "SUPER", "Super_priv"},
+    {privilege::kCreateTemporaryTables, "CREATE TEMPORARY TABLES", "Create_tmp_table_priv"},
+    {privilege::kLockTables, "LOCK TABLES", "Lock_tables_priv"},
+    {privilege::kReplicationSlave, "REPLICATION SLAVE", "Repl_slave_priv"},
+    {privilege::kReplicationClient, "REPLICATION CLIENT", "Repl_client_priv"},
+    {privilege::kCreateView, "CREATE VIEW", "Create_view_priv"},
+    {privilege::kShowView, "SHOW VIEW", "Show_view_priv"},
+    {privilege::kCreateUser, "CREATE USER", "Create_user_priv"},
+    {privilege::kTrigger, "TRIGGER", "Trigger_priv"},
+    {privilege::kBackupAdmin, "BACKUP_ADMIN", "Backup_admin_priv"},
+    {privilege::kGrantOption, "GRANT OPTION", "Grant_priv"},
 };
 
 bool MatchPattern(std::string_view text, std::string_view pattern) {
@@ -86,17 +88,32 @@ void UpgradeAccount(Account& account) {
   constexpr uint32_t kFirstVersionWithReload = 4;
   if (account.format_version() >= kFirstVersionWithReload) return;
   for (Account::Grant& grant : *account.mutable_grants()) {
+    const Privileges on_object = grant.privileges() | privilege::kCreateTemporaryTables;
+    if ((on_object & privilege::kAllOnObject) == privilege::kAllOnObject)
+      grant.set_privileges(on_object);
     const Privileges upgraded = grant.privileges() | privilege::kReload |
-                                privilege::kReplicationSlave | privilege::kReplicationClient;
+                                privilege::kReplicationSlave | privilege::kReplicationClient |
+                                privilege::kShowDatabases;
     if ((upgraded & privilege::kAll) == privilege::kAll) grant.set_privileges(upgraded);
   }
 }
 
+template <typename Predicate>
+RoleSet ListRoles(const Account& account, Predicate is_listed) {
+  RoleSet roles;
+  for (const Account::Role& role : account.roles()) {
+    if (is_listed(role)) roles.insert({role.name(), role.host()});
+  }
+  return roles;
+}
+
 }  // namespace
+
+std::span<const PrivilegeDefinition> GetPrivilegeDefinitions() { return kPrivilegeNames; }
 
 StatusOr<Privileges> FindPrivilege(std::string_view name) {
   if (name == "USAGE") return 0;
-  for (const auto& [bit, privilege_name] : kPrivilegeNames) {
+  for (const auto& [bit, privilege_name, column] : kPrivilegeNames) {
     if (privilege_name == name) return bit;
   }
   return MakeUnsupportedError(fmt::format("the {} privilege", name));
@@ -104,7 +121,7 @@ StatusOr<Privileges> FindPrivilege(std::string_view name) {
 
 std::string FormatPrivileges(Privileges privileges) {
   std::vector<std::string_view> names;
-  for (const auto& [bit, name] : kPrivilegeNames) {
+  for (const auto& [bit, name, column] : kPrivilegeNames) {
     if (privileges & bit) names.push_back(name);
   }
   return names.empty() ? "USAGE" : fmt::to_string(fmt::join(names, ", "));
@@ -175,7 +192,70 @@ bool IsVisible(const Account& account, std::string_view database, std::string_vi
          });
 }
 
-std::vector<std::string> FormatGrants(const Account& account) {
+Account::Grant* FindGrant(const Account::Grant& object, Account& account) {
+  for (Account::Grant& held : *account.mutable_grants()) {
+    if (held.database() == object.database() && held.table() == object.table()) return &held;
+  }
+  return nullptr;
+}
+
+void AddGrant(const Account::Grant& grant, Account& account) {
+  if (Account::Grant* held = FindGrant(grant, account)) {
+    held->set_privileges(held->privileges() | grant.privileges());
+  } else if (grant.privileges() != 0) {
+    *account.add_grants() = grant;
+  }
+}
+
+std::string AccountName::Quote() const {
+  return sql::QuoteIdentifier(user) + "@" + sql::QuoteIdentifier(host);
+}
+
+RoleSet ResolveAccountNames(std::span<const sql::UserName> names, const Account& current) {
+  RoleSet resolved;
+  for (const sql::UserName& name : names) {
+    resolved.insert(name.is_current_user ? AccountName{current.name(), current.host()}
+                                         : AccountName{name.name, name.host});
+  }
+  return resolved;
+}
+
+std::string FormatRoles(const RoleSet& roles) {
+  std::string text;
+  for (const AccountName& role : roles) text += (text.empty() ? "" : ",") + role.Quote();
+  return text.empty() ? "NONE" : text;
+}
+
+RoleSet ListGrantedRoles(const Account& account) {
+  return ListRoles(account, [](const Account::Role&) { return true; });
+}
+
+RoleSet ListDefaultRoles(const Account& account) {
+  return ListRoles(account, [](const Account::Role& role) { return role.is_default(); });
+}
+
+Status CheckRolesAreGranted(const Account& account, const RoleSet& roles) {
+  const RoleSet granted_roles = ListGrantedRoles(account);
+  for (const AccountName& role : roles) {
+    if (granted_roles.contains(role)) continue;
+    return MakeError(errors::kRoleNotGranted, "{} is not granted to {}", role.Quote(),
+                     AccountName{account.name(), account.host()}.Quote());
+  }
+  return OkStatus();
+}
+
+std::optional<Account::Role> RemoveRole(const AccountName& name, Account& account) {
+  auto& roles = *account.mutable_roles();
+  const auto found = std::find_if(roles.begin(), roles.end(), [&](const Account::Role& role) {
+    return role.name() == name.user && role.host() == name.host;
+  });
+  if (found == roles.end()) return std::nullopt;
+  Account::Role removed = *found;
+  roles.erase(found);
+  return removed;
+}
+
+std::vector<std::string> FormatGrants(const Account& account, const Account& account_with_roles) {
   const auto format_grant = [&](Privileges held, std::string_view database,
                                 std::string_view table) {
     const Privileges listed = held & ~privilege::kGrantOption;
@@ -185,11 +265,19 @@ std::vector<std::string> FormatGrants(const Account& account) {
         QuoteObject(database), QuoteObject(table), sql::QuoteIdentifier(account.name()),
         sql::QuoteIdentifier(account.host()), held == listed ? "" : " WITH GRANT OPTION");
   };
-  std::vector<std::string> rows = {
-      format_grant(GetPrivileges(account, kAnyObject, kAnyObject), kAnyObject, kAnyObject)};
-  for (const Account::Grant& grant : account.grants()) {
+  std::vector<std::string> rows = {format_grant(
+      GetPrivileges(account_with_roles, kAnyObject, kAnyObject), kAnyObject, kAnyObject)};
+  for (const Account::Grant& grant : account_with_roles.grants()) {
     if (grant.database() == kAnyObject) continue;
     rows.push_back(format_grant(grant.privileges(), grant.database(), grant.table()));
+  }
+  for (const bool is_admin : {false, true}) {
+    const RoleSet roles = ListRoles(
+        account, [&](const Account::Role& role) { return role.has_admin_option() == is_admin; });
+    if (roles.empty()) continue;
+    rows.push_back(fmt::format("GRANT {} TO {}{}", FormatRoles(roles),
+                               AccountName{account.name(), account.host()}.Quote(),
+                               is_admin ? " WITH ADMIN OPTION" : ""));
   }
   return rows;
 }
@@ -216,6 +304,28 @@ const Account* AccountDirectory::Find(std::string_view name, std::string_view ho
   return found == accounts_.end() ? nullptr : &found->second;
 }
 
+RoleSet AccountDirectory::ExpandRoles(RoleSet roles) const {
+  RoleSet expanded;
+  while (!roles.empty()) {
+    const AccountName name = roles.extract(roles.begin()).value();
+    const Account* role = Find(name.user, name.host);
+    if (role != nullptr && expanded.insert(name).second) roles.merge(ListGrantedRoles(*role));
+  }
+  return expanded;
+}
+
+Account AccountDirectory::MergeRoles(const Account& account, RoleSet roles) const {
+  const RoleSet granted_roles = ListGrantedRoles(account);
+  std::erase_if(roles, [&](const AccountName& role) { return !granted_roles.contains(role); });
+  Account merged = account;
+  for (const AccountName& name : ExpandRoles(std::move(roles))) {
+    const Account& role = *Find(name.user, name.host);
+    for (const Account::Grant& grant : role.grants()) AddGrant(grant, merged);
+    merged.mutable_roles()->MergeFrom(role.roles());
+  }
+  return merged;
+}
+
 Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const {
   if (view.sources.empty()) return OkStatus();
   const Account* creator = Find(view.creator_name, view.creator_host);
@@ -227,6 +337,7 @@ Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const
   }
   for (const auto& [database, name] : view.sources) {
     if (GetPrivileges(*creator, database, name) & privilege::kSelect) continue;
+    if (GetPrivileges(MergeDefaultRoles(*creator), database, name) & privilege::kSelect) continue;
     return MakeError(
         errors::kInvalidView,
         "The definer '{}'@'{}' of view '{}.{}' lacks the SELECT privilege on one of its tables",

@@ -3,6 +3,9 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +13,7 @@
 #include "aggregator/catalog_entries.pb.h"
 #include "base/status.h"
 #include "catalog/catalog.h"
+#include "sql/ast.h"
 #include "topology/cluster_map.pb.h"
 
 // Accounts and their privileges.
@@ -32,6 +36,7 @@ inline constexpr Privileges kLockTables = 1U << 9;
 inline constexpr Privileges kCreateView = 1U << 10;
 inline constexpr Privileges kShowView = 1U << 11;
 inline constexpr Privileges kTrigger = 1U << 12;
+inline constexpr Privileges kCreateTemporaryTables = 1U << 13;
 inline constexpr Privileges kGrantOption = 1U << 15;
 // The rest can be granted only on *.*.
 inline constexpr Privileges kProcess = 1U << 16;
@@ -41,14 +46,23 @@ inline constexpr Privileges kBackupAdmin = 1U << 19;
 inline constexpr Privileges kReload = 1U << 20;
 inline constexpr Privileges kReplicationSlave = 1U << 21;
 inline constexpr Privileges kReplicationClient = 1U << 22;
+inline constexpr Privileges kShowDatabases = 1U << 23;
 
 // ALL PRIVILEGES on a database or table, and on *.*.
-inline constexpr Privileges kAllOnObject = (kTrigger << 1) - 1;
+inline constexpr Privileges kAllOnObject = (kCreateTemporaryTables << 1) - 1;
 inline constexpr Privileges kAll = kAllOnObject | kProcess | kSuper | kCreateUser | kBackupAdmin |
-                                   kReload | kReplicationSlave | kReplicationClient;
+                                   kReload | kReplicationSlave | kReplicationClient |
+                                   kShowDatabases;
 }  // namespace privilege
 
 inline constexpr std::string_view kAnyObject = "*";
+
+struct PrivilegeDefinition {
+  Privileges bit = 0;
+  std::string_view name;
+  std::string_view column;  // In the table mysql.user.
+};
+std::span<const PrivilegeDefinition> GetPrivilegeDefinitions();
 
 // `name` is in upper case, and not "ALL".
 StatusOr<Privileges> FindPrivilege(std::string_view name);
@@ -73,8 +87,30 @@ Status CheckGrantOption(const Account& account, const Account::Grant& grant);
 bool IsVisible(const Account& account, std::string_view database,
                std::string_view table = kAnyObject);
 
+// Returns the grant of `account` on the database and table of `object`, or null.
+Account::Grant* FindGrant(const Account::Grant& object, Account& account);
+void AddGrant(const Account::Grant& grant, Account& account);
+
+struct AccountName {
+  auto operator<=>(const AccountName&) const = default;
+  std::string Quote() const;
+
+  std::string user;
+  std::string host;
+};
+using RoleSet = std::set<AccountName>;
+
+// CURRENT_USER stands for `current`.
+RoleSet ResolveAccountNames(std::span<const sql::UserName> names, const Account& current);
+std::string FormatRoles(const RoleSet& roles);
+// These four consider only the roles that were granted to `account` itself.
+RoleSet ListGrantedRoles(const Account& account);
+RoleSet ListDefaultRoles(const Account& account);
+Status CheckRolesAreGranted(const Account& account, const RoleSet& roles);
+std::optional<Account::Role> RemoveRole(const AccountName& name, Account& account);
+
 // Returns the rows of SHOW GRANTS.
-std::vector<std::string> FormatGrants(const Account& account);
+std::vector<std::string> FormatGrants(const Account& account, const Account& account_with_roles);
 
 bool IsLoopbackHost(std::string_view host);
 std::string MakeAccountKey(std::string_view name, std::string_view host);
@@ -89,6 +125,14 @@ class AccountDirectory {
 
   // Returns the most specific account that admits `name` from the IP address `client_host`.
   const Account* FindForLogin(std::string_view name, std::string_view client_host) const;
+
+  // Returns those of `roles` that exist, and all that are granted to them, at any depth.
+  RoleSet ExpandRoles(RoleSet roles) const;
+  // Returns `account` with the grants and admin options of those `roles` that are granted to it.
+  Account MergeRoles(const Account& account, RoleSet roles) const;
+  Account MergeDefaultRoles(const Account& account) const {
+    return MergeRoles(account, ListDefaultRoles(account));
+  }
 
   // Fails unless the account that created `view` may still read its sources.
   Status CheckCreatorPrivileges(const catalog::View& view) const;

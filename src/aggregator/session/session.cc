@@ -1,10 +1,12 @@
 #include "aggregator/session/session.h"
 
 #include <algorithm>
+#include <atomic>
 #include <tuple>
 #include <utility>
 
 #include "access/retry_reason.h"
+#include "aggregator/connection/connection_id.h"
 #include "aggregator/diagnostics/slow_query_log.h"
 #include "aggregator/replication/binary_log.h"
 #include "archive/settings.h"
@@ -220,10 +222,29 @@ Status Session::UseDatabase(std::string_view name) {
 void Session::set_database(std::string_view name) {
   database_ = name;
   variables_.ClearDatabaseCharacterSet();
+  TrackStateChange();
   if (settings().tracks_schema) mysql::AppendSchemaChange(name, &state_changes_);
 }
 
+// The aggregator's ordinal, then a counter that is at least the wall time in microseconds.
+uint64_t Session::CreateUniqueNumber() {
+  constexpr int kCounterBitCount = 53;
+  static std::atomic<uint64_t> last_counter = 0;
+  const uint64_t now =
+      thread_->environment().clock->GetWallTime().time_since_epoch() / std::chrono::microseconds(1);
+  uint64_t last = last_counter;
+  while (!last_counter.compare_exchange_weak(last, std::max(last + 1, now))) {
+  }
+  return uint64_t{GetAggregatorOrdinal(identity_.connection_id)} << kCounterBitCount |
+         std::max(last + 1, now);
+}
+
+void Session::TrackStateChange() {
+  if (settings().tracks_state_change) mysql::AddStateChangeFlag(&state_changes_);
+}
+
 void Session::TrackVariable(const VariableDefinition& variable) {
+  if (variable.name != "session_track_state_change") TrackStateChange();
   if (!variables_.IsTracked(variable)) return;
   mysql::AppendVariableChange(
       variable.name, FormatVariableValue(variable, variables_.Get(variable)), &state_changes_);
@@ -273,6 +294,7 @@ Collation Session::GetUserVariableCollation(std::string_view name) const {
 }
 
 Status Session::SetUserVariable(std::string_view name, const Value& value, const DataType& type) {
+  TrackStateChange();
   if (!saved_variables_.contains(name)) {
     saved_variables_.emplace(name,
                              UserVariable{GetUserVariable(name), GetUserVariableCollation(name)});
@@ -344,10 +366,24 @@ void Session::PinMetadata() {
              account_ != nullptr) {
     return;
   }
-  account_ = metadata_->accounts.Find(identity_.user, identity_.account_host);
-  if (account_ == nullptr || account_->id() != identity_.account_id) {
-    account_ = &Account::default_instance();
-  }
+  ActivateRoles(account_ == nullptr ? ListDefaultRoles(GetStoredAccount()) : active_roles_);
+}
+
+const Account& Session::GetStoredAccount() const {
+  const Account* account = metadata_->accounts.Find(identity_.user, identity_.account_host);
+  return account != nullptr && account->id() == identity_.account_id ? *account
+                                                                     : Account::default_instance();
+}
+
+void Session::ActivateRoles(RoleSet roles) {
+  account_ = &GetStoredAccount();
+  const RoleSet granted_roles = ListGrantedRoles(*account_);
+  std::erase_if(roles, [&](const AccountName& role) { return !granted_roles.contains(role); });
+  active_roles_ = std::move(roles);
+  if (active_roles_.empty()) return;
+  if (account_with_roles_ == nullptr) account_with_roles_ = std::make_unique<Account>();
+  *account_with_roles_ = metadata_->accounts.MergeRoles(*account_, active_roles_);
+  account_ = account_with_roles_.get();
 }
 
 Status Session::WaitForLoad(int retry_count, const Status& reason) {

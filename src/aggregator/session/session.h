@@ -114,8 +114,13 @@ class Session final : public expression::SessionAccess,
 
   // These are valid during a statement.
   const Metadata& metadata() const { return *metadata_; }
-  // Has no privileges if the account has been dropped.
+  // Includes the privileges of the active roles. Has none if the account has been dropped.
   const Account& account() const { return *account_; }
+  // The same without the roles' privileges.
+  const Account& GetStoredAccount() const;
+  const RoleSet& active_roles() const { return active_roles_; }
+  // Activates those of `roles` that are granted to the account.
+  void ActivateRoles(RoleSet roles);
   // Fails if read_only or super_read_only forbids this session's writes. Call it after the
   // statement's admission past table locks, because those variables change under the global lock.
   Status CheckServerIsWritable() const;
@@ -176,6 +181,8 @@ class Session final : public expression::SessionAccess,
   void TrackVariable(const VariableDefinition& variable);
   // Returns the changes since the previous call, as mysql::Completion::state_changes.
   std::string TakeStateChanges() { return std::exchange(state_changes_, {}); }
+  // Reports that the session has new state, if session_track_state_change is on.
+  void TrackStateChange();
 
   // Makes the running statement, if there is one, fail soon.
   void Interrupt();
@@ -193,6 +200,8 @@ class Session final : public expression::SessionAccess,
   }
   std::string_view GetUser() const override { return user_name_; }
   std::string_view GetCurrentUser() const override { return account_name_; }
+  std::string GetCurrentRoles() const override { return FormatRoles(active_roles_); }
+  uint64_t CreateUniqueNumber() override;
   std::string_view GetServerVersion() const override { return kServerVersion; }
   uint64_t GetConnectionId() const override { return identity_.connection_id; }
   uint64_t GetLastInsertId() const override { return last_insert_id_; }
@@ -263,7 +272,9 @@ class Session final : public expression::SessionAccess,
 
   MetadataPointer metadata_;
   const Account* account_ = nullptr;
-  uint64_t account_version_ = 0;  // Of the metadata that holds `account_`.
+  RoleSet active_roles_;
+  std::unique_ptr<Account> account_with_roles_;  // Null until a role is active.
+  uint64_t account_version_ = 0;                 // Of the metadata that holds `account_`.
   std::string_view statement_text_;
   const PreparedSettings* prepared_settings_ = nullptr;
   StatementShape* shape_ = nullptr;

@@ -23,12 +23,21 @@ using enum VariableDefinition::Type;
 constexpr uint64_t kMaxTimeoutSeconds = 365 * 24 * 3600;
 
 // In the order in which MySQL prints them.
-constexpr std::string_view kSupportedModes[] = {
-    "PIPES_AS_CONCAT",      "ANSI_QUOTES",           "IGNORE_SPACE",
-    "ONLY_FULL_GROUP_BY",   "NO_DIR_IN_CREATE",      "NO_AUTO_VALUE_ON_ZERO",
-    "NO_BACKSLASH_ESCAPES", "STRICT_TRANS_TABLES",   "STRICT_ALL_TABLES",
-    "NO_ZERO_IN_DATE",      "NO_ZERO_DATE",          "ERROR_FOR_DIVISION_BY_ZERO",
-    "TRADITIONAL",          "NO_ENGINE_SUBSTITUTION"};
+constexpr std::string_view kSupportedModes[] = {"PIPES_AS_CONCAT",
+                                                "ANSI_QUOTES",
+                                                "IGNORE_SPACE",
+                                                "ONLY_FULL_GROUP_BY",
+                                                "NO_UNSIGNED_SUBTRACTION",
+                                                "NO_DIR_IN_CREATE",
+                                                "NO_AUTO_VALUE_ON_ZERO",
+                                                "NO_BACKSLASH_ESCAPES",
+                                                "STRICT_TRANS_TABLES",
+                                                "STRICT_ALL_TABLES",
+                                                "NO_ZERO_IN_DATE",
+                                                "NO_ZERO_DATE",
+                                                "ERROR_FOR_DIVISION_BY_ZERO",
+                                                "TRADITIONAL",
+                                                "NO_ENGINE_SUBSTITUTION"};
 
 std::string GetUpperCase(const Value& value) {
   return absl::AsciiStrToUpper(std::string(value.GetString()));
@@ -44,6 +53,7 @@ Status SetSqlMode(Value* value, SessionSettings* settings) {
                        .no_backslash_escapes = modes.contains("NO_BACKSLASH_ESCAPES"),
                        .pipes_as_concat = modes.contains("PIPES_AS_CONCAT")};
   settings->plan.only_full_group_by = modes.contains("ONLY_FULL_GROUP_BY");
+  settings->plan.has_signed_subtraction = modes.contains("NO_UNSIGNED_SUBTRACTION");
   settings->plan.is_strict =
       modes.contains("STRICT_TRANS_TABLES") || modes.contains("STRICT_ALL_TABLES");
   settings->allows_zero_dates = !modes.contains("NO_ZERO_DATE");
@@ -158,6 +168,12 @@ Status SetTimeout(Value* value, SessionSettings* settings) {
   return SetNumber<Member>(value, settings);
 }
 
+template <auto Member>
+Status SetSequenceParameter(Value* value, SessionSettings* settings) {
+  value->SetUint(std::clamp<uint64_t>(value->GetUint(), 1, UINT16_MAX));
+  return SetNumber<Member>(value, settings);
+}
+
 // As in MySQL, zero sets no limit of its own.
 Status SetRetentionPeriod(Value* value, SessionSettings* settings) {
   settings->binary_log_retention_seconds = std::min(value->GetUint() - 1, kMaxTimeoutSeconds) + 1;
@@ -184,8 +200,10 @@ constexpr VariableDefinition kVariables[] = {
     // needs
     // more partitions. Turn it on for a schema from MySQL; see journal/design/lookup-indexes.md.
     {"auto_global_indexes", kBoolean, "0", AcceptValue},
-    {"auto_increment_increment", kInteger, "1", AcceptValue, kOnlyDefault},
-    {"auto_increment_offset", kInteger, "1", AcceptValue, kOnlyDefault},
+    {"auto_increment_increment", kInteger, "1",
+     SetSequenceParameter<&SessionSettings::auto_increment_increment>},
+    {"auto_increment_offset", kInteger, "1",
+     SetSequenceParameter<&SessionSettings::auto_increment_offset>},
     {"auto_master_election", kBoolean, "1"},
     {"autocommit", kBoolean, "1", SetNumber<&SessionSettings::autocommit>},
     {"big_tables", kBoolean, "0", AcceptValue},
@@ -280,7 +298,7 @@ constexpr VariableDefinition kVariables[] = {
     {"server_id", kInteger, "0"},
     {"server_uuid", kString, ""},
     {"session_track_schema", kBoolean, "1", SetNumber<&SessionSettings::tracks_schema>},
-    {"session_track_state_change", kBoolean, "0", AcceptValue, kOnlyDefault},
+    {"session_track_state_change", kBoolean, "0", SetNumber<&SessionSettings::tracks_state_change>},
     {"session_track_system_variables", kString,
      "time_zone,autocommit,character_set_client,character_set_results,character_set_connection",
      SetTrackedVariables},

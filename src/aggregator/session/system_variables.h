@@ -41,6 +41,9 @@ struct SessionSettings {
   bool is_read_only = false;
   bool is_client_latin1 = false;
   bool tracks_schema = true;
+  bool tracks_state_change = false;
+  uint16_t auto_increment_increment = 1;
+  uint16_t auto_increment_offset = 1;
   bool allows_zero_dates = false;
   bool allows_zero_date_parts = false;
   bool allows_division_by_zero = false;

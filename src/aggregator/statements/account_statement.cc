@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "aggregator/statements/handlers.h"
-#include "base/errors.h"
+#include "base/errors_lead.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 #include "sql/parser.h"
@@ -122,25 +122,21 @@ Status Authorize(const sql::AccountStatement& statement, const std::vector<Targe
 }
 
 Status ApplyGrant(Kind kind, const Account::Grant& grant, Account& account) {
-  auto& grants = *account.mutable_grants();
-  const auto found = std::find_if(grants.begin(), grants.end(), [&](const Account::Grant& held) {
-    return held.database() == grant.database() && held.table() == grant.table();
-  });
   if (kind == Kind::kGrant) {
-    if (found != grants.end()) {
-      found->set_privileges(found->privileges() | grant.privileges());
-    } else if (grant.privileges() != 0) {
-      *grants.Add() = grant;
-    }
+    AddGrant(grant, account);
     return OkStatus();
   }
-  if (found == grants.end()) {
+  Account::Grant* found = FindGrant(grant, account);
+  if (found == nullptr) {
     return MakeError(errors::kNoSuchGrant,
                      "There is no such grant defined for user '{}' on host '{}'", account.name(),
                      account.host());
   }
   found->set_privileges(found->privileges() & ~grant.privileges());
-  if (found->privileges() == 0) grants.erase(found);
+  auto& grants = *account.mutable_grants();
+  grants.erase(std::remove_if(grants.begin(), grants.end(),
+                              [](const Account::Grant& held) { return held.privileges() == 0; }),
+               grants.end());
   return OkStatus();
 }
 
@@ -188,6 +184,16 @@ Status ApplyToAccount(const sql::AccountStatement& statement, const Target& targ
   if (statement.max_connection_count)
     account.set_max_connection_count(*statement.max_connection_count);
   if (statement.kind == Kind::kCreateUser) account.set_id(target.new_account_id);
+  for (const AccountName& name : ResolveAccountNames(statement.default_roles, account)) {
+    const std::string role_key = MakeAccountKey(name.user, name.host);
+    if (role_key == key || !accounts.contains(role_key)) {
+      return MakeError(errors::kUnknownUser, "Authorization ID {} does not exist.", name.Quote());
+    }
+    Account::Role& role = *account.add_roles();
+    role.set_name(name.user);
+    role.set_host(name.host);
+    role.set_is_default(true);
+  }
   if (statement.requires_tls) account.set_requires_tls(*statement.requires_tls);
   if (statement.revokes_all_objects) account.clear_grants();
   if (!grant.database().empty()) TL_RETURN_IF_ERROR(ApplyGrant(statement.kind, grant, account));
@@ -233,6 +239,10 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
     for (const Target& target : targets) {
       TL_RETURN_IF_ERROR(ApplyToAccount(statement, target, grant, accounts));
       keys.insert(MakeAccountKey(target.name, target.host));
+      if (statement.kind != Kind::kDropUser) continue;
+      for (auto& [key, account] : accounts) {
+        if (RemoveRole({target.name, target.host}, account)) keys.insert(key);
+      }
     }
     for (const std::string& key : keys) {
       if (const auto found = accounts.find(key); found != accounts.end()) {

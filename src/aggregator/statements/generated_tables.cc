@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "aggregator/accounts/privilege_tables.h"
 #include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/diagnostics/lock_tables.h"
 #include "base/errors.h"
@@ -220,6 +221,12 @@ StatusOr<std::vector<Row>> GeneratedTableReader::ListRows(SessionTable table) {
   return ListProcesses(*session_);
 }
 
+StatusOr<std::vector<Row>> GeneratedTableReader::ListPrivilegeRows(const catalog::Table& table) {
+  TL_RETURN_IF_ERROR(session_->ConfirmAccount());
+  return aggregator::ListPrivilegeRows(table, session_->thread().GetMetadata()->accounts,
+                                       session_->account());
+}
+
 StatusOr<uint64_t> GeneratedTableReader::ReadAutoIncrementValue(const catalog::Table& table) {
   TL_ASSIGN_OR_RETURN(const execution::AutoIncrementValue value,
                       execution::ReadAutoIncrementValue(session_->thread().data_client(), table));
@@ -235,6 +242,8 @@ bool GeneratedTableReader::IsReadable(std::string_view database, std::string_vie
 }
 
 bool GeneratedTableReader::IsVisible(std::string_view database, std::string_view table) const {
+  if (table.empty() && CheckPrivileges(session_->account(), privilege::kShowDatabases).ok())
+    return true;
   return aggregator::IsVisible(session_->account(), database, table.empty() ? kAnyObject : table);
 }
 

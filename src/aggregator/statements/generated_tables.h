@@ -36,6 +36,7 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   Status CheckCatalog();
 
   StatusOr<std::vector<Row>> ListRows(introspection::SessionTable table) override;
+  StatusOr<std::vector<Row>> ListPrivilegeRows(const catalog::Table& table) override;
   bool IsVisible(std::string_view database, std::string_view table) const override;
   bool IsReadable(std::string_view database, std::string_view table) const override;
   TimeZone GetTimeZone() const override { return session_->settings().time_zone; }

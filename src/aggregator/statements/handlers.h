@@ -27,6 +27,8 @@ Status ExecuteStatement(const sql::ExplainStatement& statement, const Request& r
 Status ExecuteStatement(const sql::SetStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::SetTransactionStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::AccountStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::RoleStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::DropStoredProgramStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::ReplicationStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::KillStatement& statement, const Request& request);

@@ -57,7 +57,9 @@ Status AddViewSources(const sql::TableName& view, Mode mode, Session& session, L
   const Account* creator =
       session.metadata().accounts.Find(definition.creator_name, definition.creator_host);
   for (const catalog::TablePointer& table : plan->tables) {
-    TL_RETURN_IF_ERROR(CheckPrivileges(creator != nullptr ? *creator : session.account(),
+    TL_RETURN_IF_ERROR(CheckPrivileges(creator != nullptr
+                                           ? session.metadata().accounts.MergeDefaultRoles(*creator)
+                                           : session.account(),
                                        privilege::kLockTables, table->database, table->name));
     scope.AddObject(catalog, table->database, table->name, mode);
   }

@@ -326,6 +326,8 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.foreign_key_checks = settings.checks_foreign_keys;
   context.locks_former_keys = plan.locks_former_keys;
   context.no_auto_value_on_zero = !settings.generates_id_for_zero;
+  context.auto_increment_increment = settings.auto_increment_increment;
+  context.auto_increment_offset = settings.auto_increment_offset;
   context.count_found_rows = request.result.capabilities() & mysql::capability::kFoundRows;
   context.max_recursion_depth = std::min<uint64_t>(settings.max_recursion_depth, UINT32_MAX);
   const uint64_t timeout_ms =

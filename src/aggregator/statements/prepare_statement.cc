@@ -28,6 +28,7 @@ void Deallocate(const std::string& name, NamedStatements& named) {
 Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   Session& session = request.session;
   session.set_statement_text("PREPARE");  // The text can hold a password.
+  session.TrackStateChange();
   NamedStatements& named = session.named_statements();
   Deallocate(statement.name, named);
   TL_ASSIGN_OR_RETURN(const Row values, EvaluateExpressions(statement.arguments, request));
@@ -105,6 +106,7 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
   const PreparedText& prepared = *found->second.prepared;
   if (statement.kind == sql::PrepareStatement::Kind::kDeallocate) {
     Deallocate(statement.name, named);
+    session.TrackStateChange();
     return OkStatus();
   }
   if (statement.arguments.size() != prepared.parameter_count) {

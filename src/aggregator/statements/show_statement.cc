@@ -40,10 +40,10 @@ Status ShowDiagnostics(const sql::ShowStatement& statement, const Request& reque
 Status ShowGrants(const sql::ShowStatement& statement, const Request& request) {
   Session& session = request.session;
   session.SynchronizeMetadata();
-  const Account* account = &session.account();
+  const Account* account = &session.GetStoredAccount();
   if (statement.user && !statement.user->is_current_user) {
     account = session.metadata().accounts.Find(statement.user->name, statement.user->host);
-    if (account != &session.account()) {
+    if (account != &session.GetStoredAccount()) {
       TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kCreateUser));
     }
     if (account == nullptr) {
@@ -52,8 +52,13 @@ Status ShowGrants(const sql::ShowStatement& statement, const Request& request) {
                        statement.user->name, statement.user->host);
     }
   }
+  RoleSet roles = ResolveAccountNames(statement.roles, *account);
+  TL_RETURN_IF_ERROR(CheckRolesAreGranted(*account, roles));
+  if (roles.empty() && account == &session.GetStoredAccount()) roles = session.active_roles();
+  const Account merged_account = session.metadata().accounts.MergeRoles(*account, roles);
   std::vector<Row> rows;
-  for (const std::string& grant : FormatGrants(*account)) rows.push_back({Value::String(grant)});
+  for (const std::string& grant : FormatGrants(*account, merged_account))
+    rows.push_back({Value::String(grant)});
   return request.result.SendTable(
       {fmt::format("Grants for {}@{}", account->name(), account->host())}, rows);
 }

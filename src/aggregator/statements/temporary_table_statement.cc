@@ -163,7 +163,7 @@ class StatementRunner {
   }
 
   Status CheckCreationPrivilege(const std::string& database) const {
-    return CheckPrivileges(session_.account(), privilege::kCreate, database);
+    return CheckPrivileges(session_.account(), privilege::kCreateTemporaryTables, database);
   }
 
   Status CheckNewName(const sql::TableName& name) const {

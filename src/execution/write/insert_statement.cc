@@ -394,11 +394,14 @@ class InsertBody : public StatementBody {
                                                   &catalog::CheckConstraint::name) != 0) {
         return MakeUnfinishedChangeError(table, "the next AUTO_INCREMENT value is not known yet");
       }
-      TL_ASSIGN_OR_RETURN(uint64_t next, context.sequences->Generate(*context.client,
-                                                                     {table, position}, end - row));
+      const uint64_t step = column.is_hidden ? 1 : context.auto_increment_increment;
+      TL_ASSIGN_OR_RETURN(
+          uint64_t next,
+          context.sequences->Generate(*context.client, {table, position}, (end - row) * step));
+      if (step != 1) next += (step + context.auto_increment_offset - next % step) % step;
       for (; row < end; ++row) {
         Value& value = rows.GetValues(row)[position];
-        value = Value::Uint(next++);
+        value = Value::Uint(std::exchange(next, next + step));
         TL_RETURN_IF_ERROR(AssignToColumn(DataType::BigInt(/*is_unsigned=*/true), column.type,
                                           {column.name}, frame.evaluation(), &value));
         if (!column.is_hidden) rows.headers[row].has_generated_value = true;

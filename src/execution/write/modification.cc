@@ -72,6 +72,9 @@ Modification::Modification(plan::Modify node, std::vector<const WritableTable*> 
   }
   for (size_t i = 0; i < tables_.size() && tables_.size() > 1; ++i) {
     assigns_before_writes_ |= StartsCascade(node_.targets[i], *tables_[i]);
+    if (node_.is_delete || std::ranges::count(tables_, tables_[i]) == 1) continue;
+    // As in MySQL, all aliases compute from the old rows, and the last one's values win.
+    repeats_table_ = assigns_before_writes_ = node_.targets[i].reads_old_values = true;
   }
   if (assigns_before_writes_) {
     for (plan::WriteTarget& target : node_.targets) {
@@ -167,9 +170,10 @@ Status Modification::VisitTargetRows(RowBuffer& source_rows, TargetRowVisitor vi
 
 Status Modification::VisitJoinedRows(RowBuffer& source_rows, TargetRowVisitor visit) const {
   const size_t row_count = source_rows.size();
+  const bool visits_by_target = node_.is_delete || repeats_table_;
   for (size_t step = 0; step < row_count * tables_.size(); ++step) {
-    const size_t target = node_.is_delete ? step / row_count : step % tables_.size();
-    const size_t source_row = node_.is_delete ? step % row_count : step / tables_.size();
+    const size_t target = visits_by_target ? step / row_count : step % tables_.size();
+    const size_t source_row = visits_by_target ? step % row_count : step / tables_.size();
     TL_RETURN_IF_ERROR(source_rows.frame().CountRow());
     TL_RETURN_IF_ERROR(source_rows.RestoreRow(source_row));
     TL_RETURN_IF_ERROR(visit(target, source_row));

@@ -55,6 +55,7 @@ class Modification {
   std::vector<const WritableTable*> tables_;
   OperatorPointer source_;
   plan::Slots saved_slots_;
+  bool repeats_table_ = false;  // Two targets are aliases of one table.
   bool assigns_before_writes_ = false;
   std::vector<EarlyAssignments> early_assignments_;  // For each target, if that flag is set.
 };

@@ -163,13 +163,14 @@ DataType InferDecimalResult(Operator operation, const Definition& definition) {
   return DataType::Numeric(integer_digits + scale + (operation == kModulo ? 0 : 1), scale);
 }
 
-template <Operator Operation>
+template <Operator Operation, bool kCanBeUnsigned = true>
 StatusOr<ExpressionPtr> BindArithmetic(Definition definition) {
   const DataType left = GetArithmeticType(definition.arguments[0]->type());
   const DataType right = GetArithmeticType(definition.arguments[1]->type());
   const auto make_node = [&]<typename Number>(const DataType& type,
                                               const Number& /*domain*/) -> ExpressionPtr {
     definition.type = type.WithNullable(left.nullable || right.nullable || Operation >= kDivide);
+    if (!kCanBeUnsigned) definition.type.is_unsigned = false;
     return std::make_shared<ArithmeticNode<Operation, Number>>(std::move(definition));
   };
   const DataType integer_type =
@@ -224,6 +225,8 @@ Value Negate(const Invocation& call) {
 constexpr Function kFunctions[] = {
     {FunctionId::kAdd, "+", "vv", BindArithmetic<kAdd>},
     {FunctionId::kSubtract, "-", "vv", BindArithmetic<kSubtract>},
+    {FunctionId::kSignedSubtract, "signed_subtract", "vv",
+     BindArithmetic<kSubtract, /*kCanBeUnsigned=*/false>},
     {FunctionId::kMultiply, "*", "vv", BindArithmetic<kMultiply>},
     {FunctionId::kDivide, "/", "vv", BindArithmetic<kDivide>},
     {FunctionId::kModulo, "% mod", "vv", BindArithmetic<kModulo>},

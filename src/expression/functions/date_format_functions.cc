@@ -172,6 +172,7 @@ class FormatParser {
       if (time.hour < 1 || time.hour > 12) return std::nullopt;
       time.hour = time.hour % 12 + 12 * half_of_day_;
     }
+    if (week_specifier_ != 0 && weekday_ >= 0) return ApplyWeek(time);
     if (day_of_year_ == 0) return time.IsValid() ? std::optional(time) : std::nullopt;
     time.month = time.day = 1;
     if (!time.IsValid()) return std::nullopt;
@@ -182,6 +183,26 @@ class FormatParser {
   bool has_trailing_text() const { return !rest_.empty(); }
 
  private:
+  std::optional<DateTime> ApplyWeek(DateTime time) const {
+    constexpr int kDaysPerWeek = 7;
+    // %V needs %X, %v needs %x, and the other two count within the calendar year.
+    const char expected_specifier = week_specifier_ == 'V' ? 'X' : week_specifier_ == 'v' ? 'x' : 0;
+    if (week_year_specifier_ != expected_specifier) return std::nullopt;
+    if (expected_specifier != 0) time.year = week_year_;
+    time.month = time.day = 1;
+    if (!time.IsValid()) return std::nullopt;
+    const bool starts_on_sunday = week_specifier_ == 'U' || week_specifier_ == 'V';
+    const auto get_index = [&](int weekday) {
+      return (weekday + (starts_on_sunday ? 1 : 0)) % kDaysPerWeek;
+    };
+    // Week 1 has the first Sunday of the year, or else January 4.
+    const int first_index = get_index(GetWeekday(time));
+    const int first_week = first_index > (starts_on_sunday ? 0 : 3) ? 0 : 1;
+    const int day_count = (week_ - first_week) * kDaysPerWeek + get_index(weekday_) - first_index;
+    return DateTime::FromEpochMicroseconds(time.ToEpochMicroseconds() +
+                                           day_count * kMicrosecondsPerDay);
+  }
+
   // Returns the number of digits.
   size_t ReadNumber(size_t max_digits, int* number) {
     size_t count = 0;
@@ -211,7 +232,6 @@ class FormatParser {
 
   bool ParseField(char specifier) {
     static constexpr std::string_view kHalvesOfDay[] = {"AM", "PM"};
-    int ignored = 0;
     switch (specifier) {
       case 'Y':
       case 'y': {
@@ -234,9 +254,22 @@ class FormatParser {
         return ReadNumber(3, &day_of_year_) > 0;
       case 'W':
       case 'a':
-        return ReadName(kWeekdayNames, specifier == 'a' ? 3 : 9, 0, &ignored);
+        return ReadName(kWeekdayNames, specifier == 'a' ? 3 : 9, 0, &weekday_);
       case 'w':
-        return ReadNumber(1, &ignored) > 0;
+        if (ReadNumber(1, &weekday_) == 0 || weekday_ > 6) return false;
+        weekday_ = (weekday_ + 6) % 7;
+        return true;
+      case 'U':
+      case 'u':
+      case 'V':
+      case 'v':
+        week_specifier_ = specifier;
+        return ReadNumber(2, &week_) > 0 && week_ <= 53 &&
+               (week_ > 0 || specifier == 'U' || specifier == 'u');
+      case 'X':
+      case 'x':
+        week_year_specifier_ = specifier;
+        return ReadNumber(4, &week_year_) > 0;
       case 'h':
       case 'I':
       case 'l':
@@ -275,6 +308,11 @@ class FormatParser {
   std::string_view rest_;
   DateTime time_;
   int day_of_year_ = 0;
+  int weekday_ = -1;  // From 0 for Monday.
+  int week_ = 0;
+  int week_year_ = 0;
+  char week_specifier_ = 0;
+  char week_year_specifier_ = 0;
   int half_of_day_ = 0;
   bool uses_twelve_hours_ = false;
 };
@@ -291,8 +329,6 @@ DataType InferParsed(const TypeInput& input) {
 }
 
 Value ParseFormatted(const Invocation& call) {
-  if (HasSpecifier(call.GetString(1), "UuVvXx"))
-    return call.Fail(MakeUnsupportedError("week numbers in STR_TO_DATE()"));
   FormatParser parser(call.GetString(0));
   const std::optional<DateTime> time =
       parser.Parse(call.GetString(1)) ? parser.Finish() : std::nullopt;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/errors.h"
+#include "base/errors_lead.h"
 #include "expression/function.h"
 #include "expression/functions/calendar.h"
 #include "types/coercion.h"
@@ -128,6 +128,24 @@ DataType InferDateTime(const TypeInput& input) {
   return DataType::Temporal(TypeId::kDateTime, GetFractionalDigits(*input.arguments[0]));
 }
 
+// The operand of CAST(timestamp AT TIME ZONE zone AS DATETIME). As in MySQL, the zone must be UTC.
+StatusOr<ExpressionPtr> BindAtTimeZone(Expression::Definition definition) {
+  const Value& zone = definition.arguments[1]->constant();
+  const std::string_view name = zone.kind() == ValueKind::kString ? zone.GetString() : "";
+  if (name != "+00:00" && name != "UTC") {
+    return MakeError(errors::kUnknownTimeZone, "Unknown or incorrect time zone: '{}'", name);
+  }
+  const TypeId type = definition.arguments[0]->type().id;
+  if (type != TypeId::kTimestamp && type != TypeId::kNull) {
+    return MakeError(errors::kInvalidCast, "Cannot cast value to TIMESTAMP WITH TIME ZONE.");
+  }
+  return BindKernel(std::move(definition), InferDateTime, [](const Invocation& call) {
+    const DateTime time = call.arguments[0].GetDateTime();
+    const bool is_utc = call.arguments[0].kind() == ValueKind::kTimestamp;
+    return Value::FromDateTime(is_utc ? time : call.context.time_zone.ConvertToUtc(time));
+  });
+}
+
 template <int DateTime::*Field>
 Value GetDatePart(const Invocation& call) {
   return Value::Int(call.GetDateTime(0).*Field);
@@ -228,6 +246,7 @@ constexpr Function kFunctions[] = {
     {FunctionId::kUnixTimestamp, "unix_timestamp", "|v", InferSeconds, GetUnixTimestamp, kClock},
     {FunctionId::kFromUnixtime, "from_unixtime", "n|v", BindFromUnixTime, kUsesStatementTime},
     {FunctionId::kConvertTz, "convert_tz", "dxx", InferDateTime, ConvertTimeZone},
+    {FunctionId::kAtTimeZone, "at_time_zone", "vv", BindAtTimeZone},
     {FunctionId::kDate, "date", "v", BindTemporalCast<TypeId::kDate>},
     {FunctionId::kTime, "time", "v", BindTemporalCast<TypeId::kTime>},
     {FunctionId::kTimestamp, "timestamp", "v|v", BindTemporalCast<TypeId::kDateTime>},

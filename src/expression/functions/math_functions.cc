@@ -6,10 +6,12 @@
 #include <cmath>
 #include <numbers>
 
-#include "base/errors.h"
+#include "base/errors_lead.h"
 #include "expression/function.h"
+#include "expression/functions/number_locales.h"
 #include "types/comparison.h"
 #include "types/format.h"
+#include "types/utf8.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -135,9 +137,20 @@ Value Round(const Invocation& call) {
   return MakeExact(call, ConvertToDecimal(number).Rescale(std::min(digits, scale), Mode));
 }
 
+const NumberStyle& GetNumberStyle(const Invocation& call) {
+  if (call.size() <= 2) return kNumberStyles[0];
+  const std::string_view locale = call.arguments[2].is_null() ? "NULL" : call.GetString(2);
+  const std::string key = " " + ToLowerAscii(locale) + " ";
+  for (const NumberStyle& style : kNumberStyles) {
+    if (style.locales.find(key) != std::string_view::npos) return style;
+  }
+  call.context.warnings.Add(MakeError(errors::kUnknownLocale, "Unknown locale: '{:.64}'", locale));
+  return kNumberStyles[0];
+}
+
 Value FormatNumber(const Invocation& call) {
-  if (call.size() > 2 && call.GetString(2) != "en_US")
-    return call.Fail(MakeUnsupportedError("FORMAT() with a locale other than en_US"));
+  if (call.arguments[0].is_null() || call.arguments[1].is_null()) return Value::Null();
+  const NumberStyle& style = GetNumberStyle(call);
   const Value& number = call.arguments[0];
   const auto digits = static_cast<int>(std::clamp<int64_t>(call.GetInt(1), 0, kMaxDecimalScale));
   DataType double_type = DataType::Double();
@@ -148,8 +161,12 @@ Value FormatNumber(const Invocation& call) {
                         double_type)
           : ConvertToDecimal(number).Rescale(digits).ToString();
   const size_t first_digit = text.starts_with('-') ? 1 : 0;
-  for (size_t end = std::min(text.find('.'), text.size()); end > first_digit + 3; end -= 3)
-    text.insert(end - 3, ",");
+  size_t end = std::min(text.find('.'), text.size());
+  if (end < text.size()) text[end] = style.decimal_point;
+  for (size_t size = 3; end > first_digit + size; size = style.higher_group_size) {
+    end -= size;
+    text.insert(end, style.group_separator);
+  }
   return Value::String(text);
 }
 
@@ -186,7 +203,8 @@ constexpr Function kFunctions[] = {
     {FunctionId::kQuotient, "quotient", "nv", InferQuotient, TruncateQuotient, kNeverNull},
     {FunctionId::kUnpaddedText, "unpadded_text", "n", InferVarchar<kMaxDecimalPrecision * 2>,
      FormatUnpadded, kNeverNull},
-    {FunctionId::kFormat, "format", "ni|x", InferVarchar<448>, FormatNumber},
+    {FunctionId::kFormat, "format", "ni|x", InferVarchar<448>, FormatNumber,
+     Function::kAcceptsNull},
     {FunctionId::kSqrt, "sqrt", "f", InferDouble, ApplyReal<std::sqrt>},
     {FunctionId::kExp, "exp", "f", InferDouble, ApplyReal<std::exp>},
     {FunctionId::kPow, "pow power", "ff", InferDouble, RaiseToPower},

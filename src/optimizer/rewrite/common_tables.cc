@@ -92,7 +92,7 @@ Status RemoveOrderDependence(LogicalQuery& query, SlotTable& slots) {
     }
     // No condition is pushed below a window without keys, so its plans are equal.
     if (is_sorted || (window.partition_keys.empty() && window.order_keys.empty())) continue;
-    window.tie_breakers = query.is_grouped ? query.group_keys : row_keys;
+    if (!query.rollup) window.tie_breakers = query.is_grouped ? query.group_keys : row_keys;
   }
   return OkStatus();
 }

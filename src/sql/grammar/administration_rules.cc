@@ -11,6 +11,8 @@
 namespace twinleaf::sql {
 namespace {
 
+AccountStatement::Account ReadAccountName(TokenStream& tokens) { return {ReadUserName(tokens)}; }
+
 AccountStatement::Account ReadAccount(TokenStream& tokens) {
   AccountStatement::Account account{ReadUserName(tokens)};
   if (tokens.Accept("IDENTIFIED")) {
@@ -41,6 +43,9 @@ AccountStatement::Account ReadAlteredAccount(TokenStream& tokens) {
 }
 
 void ReadAccountOptions(TokenStream& tokens, AccountStatement& statement) {
+  if (statement.kind == AccountStatement::Kind::kCreateUser && tokens.Accept("DEFAULT ROLE")) {
+    statement.default_roles = ReadList(tokens, ReadUserName);
+  }
   if (tokens.Accept("REQUIRE SSL")) {
     statement.requires_tls = true;
   } else if (tokens.Accept("REQUIRE NONE")) {
@@ -92,13 +97,9 @@ void ReadPrivilegeChange(TokenStream& tokens, AccountStatement& statement) {
   } else if (!is_grant && statement.privileges.front() == "ALL") {
     statement.object = {"*", "*"};
     statement.revokes_all_objects = true;
-  } else if (tokens.IsAny({"TO", "FROM"})) {
-    tokens.FailUnsupported("roles");
   }
   tokens.Expect(is_grant ? "TO" : "FROM");
-  for (UserName& user : ReadList(tokens, ReadUserName)) {
-    statement.accounts.push_back({std::move(user)});
-  }
+  statement.accounts = ReadList(tokens, ReadAccountName);
   statement.with_grant_option = is_grant && tokens.Accept("WITH GRANT OPTION");
 }
 
@@ -163,7 +164,11 @@ std::optional<AccountStatement> AcceptAccountStatement(TokenStream& tokens) {
     tokens.Expect("=");
     statement.accounts.push_back({std::move(user), tokens.ReadString()});
     ReadRetainClause(tokens, statement.accounts.back());
-  } else if (tokens.IsAny({"CREATE USER", "ALTER USER", "DROP USER"})) {
+  } else if (tokens.Accept("CREATE ROLE")) {
+    statement.has_existence_condition = tokens.Accept("IF NOT EXISTS");
+    statement.accounts = ReadList(tokens, ReadAccountName);
+    statement.is_locked = true;
+  } else if (tokens.IsAny({"CREATE USER", "ALTER USER", "DROP USER", "DROP ROLE"})) {
     if (tokens.Is("ALTER")) statement.kind = Kind::kAlterUser;
     if (tokens.Is("DROP")) statement.kind = Kind::kDropUser;
     tokens.Advance();

@@ -221,7 +221,7 @@ TtlOption ReadTtlOption(TokenStream& tokens) {
 }
 
 bool AcceptTableOption(TokenStream& tokens, TableOptions& options) {
-  tokens.RefuseAny({"PARTITION BY", "TABLESPACE", "ENCRYPTION", "DATA DIRECTORY"});
+  tokens.RefuseAny({"TABLESPACE", "ENCRYPTION", "DATA DIRECTORY"});
   if (tokens.AcceptAny({"AUTO_INCREMENT =", "AUTO_INCREMENT"})) {
     options.auto_increment = tokens.ReadInteger();
   } else if (tokens.AcceptAny({"COMMENT =", "COMMENT"})) {
@@ -263,6 +263,20 @@ bool AcceptShardKey(TokenStream& tokens, CreateTable& create) {
   return true;
 }
 
+// MySQL's hash partitioning names the shard key. The partition count remains the cluster's.
+void AcceptPartitioning(TokenStream& tokens, CreateTable& create) {
+  if (!tokens.Accept("PARTITION BY")) return;
+  tokens.Accept("LINEAR");
+  if (!tokens.Accept("KEY ( )")) {
+    if (!tokens.Accept("KEY") && !(tokens.Accept("HASH") && tokens.Is(")", 2))) {
+      tokens.FailUnsupported("PARTITION BY other than HASH of a column or KEY");
+    }
+    if (!create.shard_key.empty()) tokens.FailSyntax();
+    create.shard_key = ReadParenthesizedList(tokens, ReadIdentifier);
+  }
+  if (tokens.Accept("PARTITIONS")) tokens.ReadInteger();
+}
+
 CreateTable ReadCreateTable(TokenStream& tokens, bool is_reference) {
   CreateTable create{.if_not_exists = tokens.Accept("IF NOT EXISTS"), .is_reference = is_reference};
   create.table = ReadTableName(tokens);
@@ -287,6 +301,7 @@ CreateTable ReadCreateTable(TokenStream& tokens, bool is_reference) {
   }
   while (AcceptTableOption(tokens, create.options)) tokens.Accept(",");
   AcceptShardKey(tokens, create);
+  AcceptPartitioning(tokens, create);
   create.is_reference |= tokens.Accept("REFERENCE");
   tokens.RefuseAny({"IGNORE", "REPLACE"}, "CREATE TABLE ... SELECT with ");
   if (tokens.Accept("AS") || IsQueryAt(tokens, 0)) {
@@ -308,6 +323,7 @@ bool AcceptAlgorithmOption(TokenStream& tokens) {
 }
 
 bool AcceptAlterOption(TokenStream& tokens, AlterTable& alter) {
+  tokens.RefuseAny({"PARTITION BY"}, "ALTER TABLE ... ");
   if (!tokens.AcceptAny({"LOCK =", "LOCK"})) return AcceptAlgorithmOption(tokens);
   if (tokens.Accept("SHARED")) {
     alter.lock = AlterTable::Lock::kShared;

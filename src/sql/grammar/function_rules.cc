@@ -34,7 +34,13 @@ bool IsAggregateName(std::string_view name) {
 
 void ReadCastArguments(TokenStream& tokens, Expression& node) {
   node.arguments = {ReadExpression(tokens)};
-  tokens.RefuseAny({"AT TIME ZONE"});
+  if (node.name == "cast" && tokens.Accept("AT TIME ZONE")) {
+    tokens.Accept("INTERVAL");
+    node.arguments = {FinishNode(tokens, {.kind = Expression::Kind::kFunction,
+                                          .name = "at_time_zone",
+                                          .arguments = {node.arguments[0], ReadPrimary(tokens)}})};
+    if (!tokens.Is("AS DATETIME")) tokens.FailSyntax();
+  }
   TypeName type{.kind = TypeName::Kind::kChar};
   if (node.name == "convert" && tokens.Accept("USING")) {
     type.character_set = tokens.ReadLowerCaseName();

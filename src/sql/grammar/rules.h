@@ -136,8 +136,9 @@ ShowStatement ReadDescribe(TokenStream& tokens);
 // administration_rules.cc
 
 UserName ReadUserName(TokenStream& tokens);
-// These two return nothing, and read nothing, if another kind of statement is next.
+// These return nothing, and read nothing, if another kind of statement is next.
 std::optional<AccountStatement> AcceptAccountStatement(TokenStream& tokens);
+std::optional<RoleStatement> AcceptRoleStatement(TokenStream& tokens);
 std::optional<ClusterStatement> AcceptClusterStatement(TokenStream& tokens);
 std::optional<ReplicationStatement> AcceptReplicationStatement(TokenStream& tokens);
 

@@ -80,6 +80,7 @@ void ReadShowObject(TokenStream& tokens, ShowStatement& show) {
       break;
     case Kind::kGrants:
       if (tokens.Accept("FOR")) show.user = ReadUserName(tokens);
+      if (show.user && tokens.Accept("USING")) show.roles = ReadList(tokens, ReadUserName);
       break;
     case Kind::kOther:
       show.table.name = tokens.ReadIdentifier();

@@ -67,7 +67,7 @@ void ReadSetNames(TokenStream& tokens, bool uses_database_collation, SetStatemen
 }
 
 SetStatement ReadSet(TokenStream& tokens) {
-  tokens.RefuseAny({"ROLE", "DEFAULT ROLE", "PERSIST", "PERSIST_ONLY", "RESOURCE GROUP"}, "SET ");
+  tokens.RefuseAny({"PERSIST", "PERSIST_ONLY", "RESOURCE GROUP"}, "SET ");
   SetStatement statement;
   VariableScope scope = VariableScope::kSession;  // A scope keyword applies until the next one.
   do {
@@ -249,6 +249,7 @@ Statement ReadStatement(TokenStream& tokens) {
           {"BEGIN", "COMMIT", "ROLLBACK", "START TRANSACTION", "SAVEPOINT", "RELEASE SAVEPOINT"})) {
     return {ReadTransactionControl(tokens)};
   }
+  if (auto role = AcceptRoleStatement(tokens)) return {*std::move(role)};
   if (auto account = AcceptAccountStatement(tokens)) return {*std::move(account)};
   if (auto cluster = AcceptClusterStatement(tokens)) return {*std::move(cluster)};
   if (auto replication = AcceptReplicationStatement(tokens)) return {*std::move(replication)};
@@ -279,6 +280,11 @@ Statement ReadStatement(TokenStream& tokens) {
   if (tokens.IsAny({"BACKUP", "RESTORE"})) return {ReadBackup(tokens)};
   if (tokens.IsAny({"PREPARE", "EXECUTE", "DEALLOCATE PREPARE", "DROP PREPARE"})) {
     return {ReadPrepare(tokens)};
+  }
+  for (const char* type : {"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT"}) {
+    if (tokens.Accept(std::string("DROP ") + type)) {
+      return {DropStoredProgramStatement{type, tokens.Accept("IF EXISTS"), ReadTableName(tokens)}};
+    }
   }
   tokens.RefuseAny({"CALL",        "XA",          "HANDLER",         "HELP",      "LOAD XML",
                     "REPAIR",      "RENAME USER", "RESET",           "PURGE",     "CHANGE",

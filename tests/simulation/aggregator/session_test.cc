@@ -91,7 +91,7 @@ TEST_F(SessionTest, HonoursOrRefusesEachSetting) {
   EXPECT_EQ(Query("SELECT 'a' || 'b'"), "ab");
   EXPECT_THAT(Query("SET time_zone = '+01:00', sql_mode = 'REAL_AS_FLOAT'"), IsError(1235));
   EXPECT_EQ(Query("SELECT @@time_zone"), "SYSTEM");
-  EXPECT_THAT(Query("SET auto_increment_increment = 2"), IsError(1235));
+  EXPECT_THAT(Query("SET div_precision_increment = 2"), IsError(1235));
   EXPECT_THAT(Query("SET version = 'x'"), IsError(1238));
   EXPECT_THAT(Query("SET missing = 1"), IsError(1193));
   EXPECT_THAT(Query("SET autocommit = 2"), IsError(1231));

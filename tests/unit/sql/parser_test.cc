@@ -120,7 +120,8 @@ TEST(ParserTest, SyntaxErrorsQuoteTheirPosition) {
 TEST(ParserTest, NamesUnsupportedFeatures) {
   for (const auto& [text, feature] : Pairs{
            {"CREATE TRIGGER x BEFORE INSERT ON t FOR EACH ROW DO 1", "CREATE TRIGGER"},
-           {"CREATE TABLE t (a INT) PARTITION BY HASH (a)", "PARTITION BY"},
+           {"CREATE TABLE t (a INT) PARTITION BY HASH (a + 1)",
+            "PARTITION BY other than HASH of a column or KEY"},
            {"CREATE TABLE t (a TEXT, FULLTEXT (a) WITH PARSER ngram)", "WITH PARSER"},
            {"CREATE TABLE t (a INT) ENGINE = BLACKHOLE", "blackhole"},
            {"SELECT 1 INTO OUTFILE 'x'", "OUTFILE"},
