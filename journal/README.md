@@ -14,11 +14,14 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Design decisions
 
 - [Audit: no input reaches an abort](design/abort-audit.md)
+- [The aggregator's cost for each statement](design/aggregator-cost.md)
 - [Atomic commit and exactly-once writes](design/atomic-commit.md)
 - [AUTO_INCREMENT without a master or a single pair](design/auto-increment.md)
 - [The cores of scans and compactions](design/background-affinity.md)
 - [Backup format and restore](design/backup.md)
 - [The baseline and what later changes gained](design/baseline.md)
+- [Speculative column batches](design/batch-scans.md)
+- [Batched cascades and queue claims](design/batched-cascades.md)
 - [The binary log, and replication from MySQL](design/binary-log.md)
 - [Loading more rows than a transaction holds](design/bulk-load.md)
 - [Busy polling](design/busy-polling.md)
@@ -38,20 +41,25 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Testing answers against MySQL](design/differential-testing.md)
 - [A short edit cycle, and checked documents](design/edit-cycle.md)
 - [Immutable push operators over one slot array](design/execution-model.md)
+- [What waits for the log archive](design/export-barrier.md)
 - [Failover time](design/failover-time.md)
 - [Failure detection](design/failure-detection.md)
 - [Fewer partitions and rounds for each read](design/fan-out.md)
 - [A takeover fences all witnesses](design/fence-quorum.md)
 - [Deciding and reporting transactions after FORCE](design/forced-transactions.md)
+- [Full-text indexes are local, and rows are ranked from their text](design/fulltext-index.md)
+- [Generated columns are always stored](design/generated-columns.md)
 - [Group commit and short poll intervals](design/group-commit.md)
 - [Heavy clients](design/heavy-clients.md)
 - [The host's environment](design/host-environment.md)
+- [The order of rows without ORDER BY](design/implicit-order.md)
 - [The independent check](design/independent-check.md)
 - [Choosing an index](design/index-choice.md)
 - [Row passes on the leaves, and indexes from sorted runs](design/jobs-on-leaves.md)
 - [Where joins run, and in which order](design/join-planning.md)
 - [Large commits](design/large-commits.md)
 - [REPEATABLE READ without pinning every leaf](design/lazy-snapshots.md)
+- [The tail latency at 100,000 statements a second](design/leaf-tail-latency.md)
 - [Reading files for LOAD DATA](design/load-data.md)
 - [Finding the connection that holds a lock](design/lock-diagnostics.md)
 - [A quorum for the expiry of a table lock](design/lock-expiry-quorum.md)
@@ -63,6 +71,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Lookup indexes and unsharded tables](design/lookup-indexes.md)
 - [Locks that pass to another session](design/lost-locks.md)
 - [The replicated map and the election](design/map-register.md)
+- [The cost of a version of the map](design/map-versions.md)
 - [Materialized views as a log and stored groups](design/materialized-views.md)
 - [Module boundaries, fibers and the runtime](design/module-boundaries.md)
 - [Rotating the cluster secret, and testing upgrades](design/online-maintenance.md)
@@ -76,6 +85,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Placement and planned moves](design/placement.md)
 - [Binder, logical plan, optimizer and planner](design/planner-stages.md)
 - [The poll interval](design/poll-interval.md)
+- [One share of the CPU for all long queries](design/query-pacing.md)
 - [Range locks](design/range-locks.md)
 - [The fixes of a refused submission](design/refused-submission.md)
 - [Evidence after a restart](design/restart-evidence.md)
@@ -87,12 +97,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Spilling operators](design/spilling-operators.md)
 - [How SQL answers are checked](design/sql-answers.md)
 - [SQL in the simulator](design/sql-in-the-simulator.md)
+- [The standby cluster](design/standby.md)
 - [Statements that were accepted without their effect](design/statements-without-effect.md)
+- [Statistics and costs](design/statistics.md)
 - [An LSM tree of our own beside RocksDB](design/storage-engine.md)
 - [Refills, dropped data and queues in RocksDB](design/storage-recovery.md)
 - [Table locks](design/table-locks.md)
 - [One dependency graph and one validator for published tables](design/table-validator.md)
 - [One executor for the data passes of jobs](design/task-executor.md)
+- [Temporary tables are on the leaves, but not in the catalog](design/temporary-tables.md)
 - [The structure of the transaction engine](design/transaction-engine-structure.md)
 - [Typed log records and close records](design/typed-log-records.md)
 - [Reads of rows that are not in memory](design/uncached-reads.md)
@@ -105,7 +118,6 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
-- [The binary log stops at a transaction that exceeds the aggregator's memory (open)](bugs/open/binary-log-stops-at-large-transaction.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
@@ -121,7 +133,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
-- [Overlapping read locks can starve a write lock (open)](bugs/open/write-lock-starvation.md)
 
 ## Fixed bugs: clients
 
@@ -152,6 +163,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SHOW CREATE ignored ANSI_QUOTES](bugs/fixed/clients/show-create-ansi-quotes.md)
 - [SET_VAR hints were ignored](bugs/fixed/clients/statement-variable-scope.md)
 - [A view kept reading after REVOKE](bugs/fixed/clients/view-after-revoke.md)
+- [Overlapping read locks starved a write lock](bugs/fixed/clients/write-lock-starvation.md)
 
 ## Fixed bugs: control-plane
 
@@ -176,6 +188,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: limits
 
+- [The binary log stopped at a transaction that exceeded the aggregator's memory](bugs/fixed/limits/binary-log-stops-at-large-transaction.md)
 - [A catalog of many megabytes exceeded a small memory limit](bugs/fixed/limits/catalog-memory.md)
 - [A burst of wide commits caused failovers](bugs/fixed/limits/commit-burst-causes-failover.md)
 - [Commits were refused or stuck at the fiber limit](bugs/fixed/limits/commits-refused-at-fiber-limit.md)
@@ -244,6 +257,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: recovery
 
+- [The binary log omitted changes after a forced recovery](bugs/fixed/recovery/binary-log-omits-changes-after-force.md)
 - [A deposed master's repair reverted later writes](bugs/fixed/recovery/deposed-master-repairs.md)
 - [Ids that were inserted again after FORCE were also generated](bugs/fixed/recovery/explicit-ids-after-force.md)
 - [The first aggregator's initial disk started a second history](bugs/fixed/recovery/first-aggregator-old-disk.md)
@@ -275,12 +289,14 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The master dropped the only current copy for a leaf with an old disk](bugs/fixed/recovery/replica-dropped-for-old-disk.md)
 - [A restored pair lost older rows after a change of the keys](bugs/fixed/recovery/restored-pair-loses-rows-of-key-change.md)
 - [The repair after FORCE took 11 s for 20 tiny tables](bugs/fixed/recovery/slow-repair-of-many-partitions.md)
+- [FORCE changed temporary tables without a report](bugs/fixed/recovery/temporary-tables-after-force.md)
 - [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
 
 ## Fixed bugs: replication
 
 - [The binary log omitted the values that a schema change computes](bugs/fixed/replication/binary-log-omits-computed-values.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
+- [A channel from MySQL diverged without an error](bugs/fixed/replication/channel-diverges-from-mysql.md)
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
@@ -429,6 +445,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One damaged block cost all only copies of a shard](bugs/fixed/storage/quarantine-of-only-copies.md)
 - [The remains of a deleted copy could catch up with rows of their own](bugs/fixed/storage/remains-of-deleted-copy.md)
 - [The log for an absent partner filled the survivor's disk](bugs/fixed/storage/retained-log-fills-disk.md)
+- [A slow disk blocked the leaf threads, so reads of cached rows failed](bugs/fixed/storage/slow-disk-blocks-leaf-threads.md)
 - [An unreadable sector caused no failover](bugs/fixed/storage/unreadable-sector.md)
 
 ## Fixed bugs: transactions

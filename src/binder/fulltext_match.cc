@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/errors_adoption.h"
+#include "base/errors.h"
 #include "binder/expression_binder.h"
 #include "expression/fulltext/fulltext_functions.h"
 #include "types/conversion.h"

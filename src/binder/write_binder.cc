@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "base/errors_adoption.h"
-#include "base/errors_lead.h"
+#include "base/errors.h"
 #include "expression/coercion/coercion.h"
 
 namespace twinleaf::binder {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <utility>
 
-#include "base/errors_planner.h"
+#include "base/errors.h"
 
 namespace twinleaf::expression {
 namespace {

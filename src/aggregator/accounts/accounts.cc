@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/errors_lead.h"
+#include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "sql/formatter.h"
 #include "types/collation.h"

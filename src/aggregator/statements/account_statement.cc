@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "aggregator/statements/handlers.h"
-#include "base/errors_lead.h"
+#include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 #include "sql/parser.h"

@@ -2,7 +2,7 @@
 #include <string>
 
 #include "aggregator/statements/handlers.h"
-#include "base/errors_lead.h"
+#include "base/errors.h"
 #include "catalog/entry_format.h"
 
 namespace twinleaf::aggregator {

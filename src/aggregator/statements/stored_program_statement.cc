@@ -1,7 +1,7 @@
 #include <string>
 
 #include "aggregator/statements/handlers.h"
-#include "base/errors_lead.h"
+#include "base/errors.h"
 
 namespace twinleaf::aggregator {
 

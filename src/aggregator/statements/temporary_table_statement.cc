@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "aggregator/statements/planned_statement.h"
-#include "base/errors_adoption.h"
+#include "base/errors.h"
 #include "ddl/definitions/change_builder.h"
 #include "ddl/definitions/temporary_tables.h"
 #include "ddl/names.h"

@@ -5,7 +5,7 @@
 #include <set>
 #include <utility>
 
-#include "base/errors_adoption.h"
+#include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
 #include "ddl/definitions/generated_columns.h"

@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/errors_adoption.h"
+#include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/table_editor.h"
 #include "sql/formatter.h"

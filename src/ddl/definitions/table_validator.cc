@@ -4,7 +4,7 @@
 #include <iterator>
 #include <utility>
 
-#include "base/errors_adoption.h"
+#include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/generated_columns.h"
 #include "ddl/definitions/table_editor.h"

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/errors_adoption.h"
+#include "base/errors.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_validator.h"
 

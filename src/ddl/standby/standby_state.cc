@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/errors.h"
-#include "base/errors_standby.h"
 #include "catalog/entry_format.h"
 #include "catalog/entry_keys.h"
 #include "ddl/parallel.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/errors_lead.h"
+#include "base/errors.h"
 #include "expression/function.h"
 #include "expression/functions/calendar.h"
 #include "types/coercion.h"

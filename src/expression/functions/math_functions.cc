@@ -6,7 +6,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "base/errors_lead.h"
+#include "base/errors.h"
 #include "expression/function.h"
 #include "expression/functions/number_locales.h"
 #include "types/comparison.h"

@@ -2,7 +2,7 @@
 #include <optional>
 #include <utility>
 
-#include "base/errors_planner.h"
+#include "base/errors.h"
 #include "sql/grammar/rules.h"
 
 namespace twinleaf::sql {
