@@ -231,7 +231,7 @@ void AddLayoutOptions(CLI::App& command, ClusterLayout& layout) {
   AddMemoryLimitOption(command, layout.memory_limit,
                        "Of each node (default: an equal share of half of the machine's memory)");
   AddWitnessLogLimitOption(command, layout.witness_log_limit);
-  add_count("--base-port", layout.base_port, "The first of 1,000 ports (default: 3306)", 1,
+  add_count("--base-port", layout.base_port, "The first of the cluster's ports (default: 3306)", 1,
             UINT16_MAX);
 }
 

@@ -157,7 +157,7 @@ bool ColumnReader::ReadScalarsOfKind(const Pointers& positions, ScalarVector& ve
       scalar = static_cast<int64_t>(word >> layout.unused_bit_count);
       has_format &= scalar >= 0;
     } else if constexpr (Kind == ValueKind::kDecimal) {
-      has_format &= LoadTag(position + (is_null ? 0 : 1)) == format.scale;
+      has_format &= LoadTag(position + (has_format ? 1 : 0)) == format.scale;
     } else if constexpr (Kind == ValueKind::kDate) {
       scalar <<= 32;
     } else {

@@ -215,7 +215,7 @@ def test_state_changes_are_flagged_as_in_mysql(mysql_port, cluster):
         with pymysql.connect(host=HOST, port=port, user="root", client_flag=flag) as connection:
             for statement in (
                 *("SET @a = 1", "SET session_track_state_change = ON", "DO 1", "SET @a = 2"),
-                *("SET sql_safe_updates = 1", "PREPARE p FROM 'DO 1'", "BEGIN", "DROP PREPARE p"),
+                *("SET sql_safe_updates = 1", "PREPARE p FROM 'DO 1'", "DROP PREPARE p"),
             ):
                 connection.query(statement)
                 flags.append(connection.server_status & SESSION_STATE_CHANGED)

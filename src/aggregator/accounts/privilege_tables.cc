@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <string_view>
@@ -75,6 +76,8 @@ class RowBuilder {
       set_members.push_back(
           bit == privilege::kGrantOption ? "Grant" : name[0] + ToLowerAscii(name.substr(1)));
     }
+    std::ranges::replace(set_members, std::string("Create view"),
+                         "Create View");  // As MySQL spells it.
     fields_["Table_priv"] = fmt::to_string(fmt::join(set_members, ","));
     if (table_.database == "mysql") return AddRow();
     fields_["IS_GRANTABLE"] = (privileges & privilege::kGrantOption) != 0 ? "YES" : "NO";

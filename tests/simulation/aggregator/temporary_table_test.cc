@@ -99,7 +99,7 @@ TEST_F(TemporaryTableTest, OnlyItsCreationNeedsAPrivilege) {
                    cluster_->GetAggregator(4).GetMysqlAddress());
   ASSERT_EQ(clerk.LogIn("clerk", "password", "shop"), "OK");
   EXPECT_THAT(clerk.Query("CREATE TEMPORARY TABLE own (n INT)"), StartsWith("ERROR 1044"));
-  Execute("GRANT CREATE ON shop.* TO clerk");
+  Execute("GRANT CREATE TEMPORARY TABLES ON shop.* TO clerk");
   EXPECT_THAT(clerk.Query("CREATE TEMPORARY TABLE own SELECT * FROM t"), StartsWith("ERROR 1142"));
   EXPECT_THAT(clerk.Query("CREATE TEMPORARY TABLE own LIKE t"), StartsWith("ERROR 1142"));
   EXPECT_EQ(clerk.Query("CREATE TEMPORARY TABLE t SELECT 7 AS n"), "OK 1");
