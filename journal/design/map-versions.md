@@ -42,3 +42,28 @@ changes were not measured one by one. In the first profile, the routers' scans t
 
 We expected the leaf threads to gain too. But their idle cost is the tick of each copy, ten times a second, and consists of cache
 misses: a quarter of all idle samples are in `FindCopy`.
+
+## The target of 1,000 leaves is missed
+
+`docs/internals/control-plane.md` has three runs at each size on 32 idle cores. The earlier code was not run on that machine, so
+they show no gain by themselves. 500 leaves are stable. 1,000 leaves become healthy, and no leaf is marked as down, but the
+elections do not end. Every few seconds about 2,000 threads are runnable, so the master and the voters get a small share of a core.
+
+| Cores without client load | 500 leaves | 1,000 leaves |
+|---|---|---|
+| Control threads of leaves | 1.1-1.9 | 10.4-12.2 |
+| Control threads of aggregators | 0.5-0.7 | 4.8-5.2 |
+| Leaf threads | 1.0-1.1 | 3.0-3.5 |
+| Workers of leaves, which save maps and probe the disk | 0.2-0.6 | 2.1-2.8 |
+| Witness threads of leaves | 0.1-0.2 | 1.2-1.6 |
+| Scan threads, which only sample the other threads' times | 0.2 | 0.4 |
+
+That state was not profiled. From the code, we suspect that the reactions to a late master sustain it:
+
+- After 300 ms, every node sends heartbeats to further voters and aggregators, which opens links. An aggregator that then misses a
+  majority of the voters asks all nodes for their status. That can be 240,000 links.
+- The history of deltas holds 256 KiB, less than one version that changes all partitions. A node that is behind then fetches the
+  whole map, which shares nothing, so all its listeners visit all partitions again. The growth of the witness threads fits this.
+
+Even without elections, the linear idle cost would be about 7 cores or more. Reaching 3 needs fewer than the present 40 or so wake-ups
+a second of a leaf's control and leaf threads, and no work for idle copies.
