@@ -109,7 +109,7 @@ void Stream::Gather(std::vector<plan::SortKey> merge_keys,
                                .route = std::exchange(route, {}),
                                .merge_keys = std::move(merge_keys),
                                .is_short = cost <= kMaxShortCost && !has_long_scan,
-                               .pagination = pagination});
+                               .pagination = std::move(pagination)});
   is_open = false;
   partition_key.clear();
 }
