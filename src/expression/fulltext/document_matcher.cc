@@ -163,10 +163,10 @@ std::optional<float> DocumentMatcher::EvaluateGroup(const Clause& group) {
 
 bool DocumentMatcher::HasPhrase(std::span<const uint32_t> terms) const {
   return std::ranges::any_of(occurrences_[terms[0]].positions, [&](uint32_t position) {
-    return position + terms.size() <= *std::ranges::upper_bound(column_ends_, position) &&
-           std::ranges::all_of(terms, [&](uint32_t term) {
-             return std::ranges::binary_search(occurrences_[term].positions, position++);
-           });
+    if (position + terms.size() > *std::ranges::upper_bound(column_ends_, position)) return false;
+    return std::ranges::all_of(terms, [&](uint32_t term) {
+      return std::ranges::binary_search(occurrences_[term].positions, position++);
+    });
   });
 }
 
