@@ -64,6 +64,21 @@ cannot show what happens when each aggregator has 2,500 TLS connections, 30,000 
 4 aggregators and 20 leaves then carry their tenth of 1.2M statements/s through the brief's failures, without a growing queue or errors on
 healthy pairs? Eight machines are the fewest that give each one the load that it has in the full cluster.
 
+**Result** of one run of `bench.separate_machines`, for 300 s on eight machines with 6 cores each, with 120,000 statements/s offered:
+
+| Period | Statements/s | Errors |
+|---|---|---|
+| The first 160 s, with a 4 s stall of one leaf and the loss of another | 119,600 | 3,714 retryable ones, within 1 s of each fault |
+| After the master was killed during a promotion | 90,000 | 4,100 retryable ones, and lost connections |
+| After a second aggregator was killed | 60,000, and later 140,000 with the backlog | Lost connections |
+
+No error named a partition of a healthy pair, and `verify` found no violation. A statement took 54 µs of CPU on the aggregators and 41 µs
+on the leaves. The median read took 22 ms, beside a bare round trip of 6 ms (28 ms at p99).
+
+The clients of the two killed aggregators completed almost nothing for 90 s and 30 s, so 2.4 million operations were never sent. The likely
+cause is the load generator, and is not confirmed. libmariadb performs TLS handshakes synchronously, and each process starts all of its 833
+connections at once, so they wait for each other. Those connections were lost again about every 13 s.
+
 ## Mistakes in the method
 
 - Each client machine ran `verify` as soon as its own run had ended, while others were still
