@@ -6,14 +6,15 @@ It installs Vendure from npm into the build directory, so the test suite does no
 
 import os
 import shutil
+import tempfile
 from pathlib import Path
 
-from tests.cluster.harness import BUILD_DIRECTORY, query, run_program
-from tests.conftest import FIRST_PORT, run_cluster
+from tests.cluster.harness import BUILD_DIRECTORY, Cluster, query, run_program
 from tests.differential.outcome import connect
 from tests.differential.reference import run_mysql
 
 DIRECTORY = BUILD_DIRECTORY / "vendure"
+FIRST_PORT = int(os.environ.get("TWINLEAF_TEST_PORT", "23000"))
 
 
 def run_shop(mysql_port: int) -> str:
@@ -31,7 +32,12 @@ def main() -> None:
     run_program("npm", "install", "--ignore-scripts", "--no-audit", "--no-fund", cwd=DIRECTORY)
     with run_mysql(FIRST_PORT + 900):
         expected = run_shop(FIRST_PORT + 900)
-    with run_cluster(FIRST_PORT, threads=2, partitions=16) as cluster:
+    with (
+        tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory,
+        Cluster(
+            Path(directory), FIRST_PORT, threads=2, partitions=16, memory_limit="512MiB"
+        ) as cluster,
+    ):
         actual = run_shop(cluster.mysql_ports[0])
     print(f"MySQL:    {expected}\nTwinleaf: {actual}")
     assert actual == expected
