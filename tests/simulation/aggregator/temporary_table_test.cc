@@ -8,7 +8,6 @@ namespace twinleaf::aggregator {
 namespace {
 
 using namespace std::chrono_literals;
-using ::testing::HasSubstr;
 using ::testing::StartsWith;
 
 class TemporaryTableTest : public ForcedRecoveryTest {
