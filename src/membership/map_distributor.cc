@@ -219,11 +219,13 @@ void MapDistributor::AddToHistory(uint64_t base_version, std::string delta) {
 // Returns the time within which `map`, the successor of map(), must be written to the disk.
 Duration MapDistributor::ChooseSaveDelay(const topology::ClusterMap& map) const {
   if (map_->version() == 0) return Duration::zero();
-  if (identity_.role() == topology::Node::AGGREGATOR) {
+  const NodeId local_id = identity_.node_id();
+  // Without a master, logins and map counters rely on the maps of these nodes.
+  if (identity_.role() == topology::Node::AGGREGATOR ||
+      std::ranges::count(map.state().voter_ids(), local_id) != 0) {
     const bool keeps_catalog = map.state().catalog().version() == map_->state().catalog().version();
     return keeps_catalog ? kSaveDelay : Duration::zero();
   }
-  const NodeId local_id = identity_.node_id();
   const auto has_local_role = [local_id](const topology::ClusterMap& version, PartitionId id) {
     return id < version.partition_count() &&
            (FindCopy(version.GetPartition(id), local_id) != nullptr ||
@@ -238,6 +240,19 @@ Duration MapDistributor::ChooseSaveDelay(const topology::ClusterMap& map) const 
   return std::max(kSaveDelay, kSaveDelayPerNode * index);
 }
 
+void MapDistributor::SaveCatalog(Task callback) {
+  if (saved_catalog_version_ == map_->state().catalog().version()) return callback();
+  SaveMap(std::move(callback));
+}
+
+void MapDistributor::SaveMap(Task callback) {
+  map_writer_.Write([this, version = map_->state().catalog().version(),
+                     callback = std::move(callback)]() mutable {
+    saved_catalog_version_ = version;
+    callback();
+  });
+}
+
 void MapDistributor::Adopt(topology::ClusterMapPointer map) {
   const Duration save_delay = ChooseSaveDelay(*map);
   const MonotonicTime save_time = environment_.clock->GetMonotonicTime() + save_delay;
@@ -245,7 +260,7 @@ void MapDistributor::Adopt(topology::ClusterMapPointer map) {
   cached_answers_.clear();
   if (!save_timer_.is_pending() || save_time <= save_time_) {
     save_time_ = save_time;
-    save_timer_.Start(save_delay, [this] { map_writer_.Write(nullptr); });
+    save_timer_.Start(save_delay, [this] { SaveMap([] {}); });
   }
   ActivateClusterVersion();
   map_changed_();

@@ -38,6 +38,9 @@ class MapDistributor {
   // Fetches `version` from `node_id`, which has it, if it is newer than map().
   void FetchVersion(NodeId node_id, uint64_t version);
 
+  // Runs `callback` once a restart would keep the catalog of map(), which is usually at once.
+  void SaveCatalog(Task callback);
+
   void HandleFetch(NodeId node_id, uint64_t base_version);
   void HandleUpdate(NodeId node_id, MapUpdate update);
 
@@ -55,6 +58,7 @@ class MapDistributor {
   bool RequireSameHistory(const topology::ClusterState& state) const;
   void AddToHistory(uint64_t base_version, std::string delta);
   Duration ChooseSaveDelay(const topology::ClusterMap& map) const;
+  void SaveMap(Task callback);
   void Adopt(topology::ClusterMapPointer map);
   void ActivateClusterVersion();
 
@@ -76,6 +80,7 @@ class MapDistributor {
   bool is_fetching_from_master_ = false;
   io::Timer save_timer_;
   MonotonicTime save_time_;  // When `save_timer_` is due.
+  uint64_t saved_catalog_version_ = map_->state().catalog().version();
   consensus::StateFileWriter identity_writer_;
   consensus::StateFileWriter map_writer_;
 };

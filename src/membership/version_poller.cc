@@ -35,7 +35,10 @@ void VersionPoller::HandleQuery(NodeId node_id, uint64_t query_id,
   *message.mutable_version_reply()->mutable_accepted() =
       consensus::CopyWithoutPayload(acceptor.accepted());
   message.mutable_version_reply()->set_is_verified(acceptor.is_verified());
-  SendMessage(*transport_, node_id, message);
+  // The requester may rely on a majority keeping the catalog of the reported version.
+  distributor_->SaveCatalog([this, node_id, message = std::move(message)] {
+    SendMessage(*transport_, node_id, message);
+  });
 }
 
 void VersionPoller::HandleReply(NodeId node_id, const VersionReply& reply) {

@@ -294,6 +294,35 @@ TEST_F(MasterFailureTest, WholeClusterRestartsInAnyOrderWithoutAFailover) {
   EXPECT_EQ(CountEvents("leaf_failed"), 0);
 }
 
+// Without a master, logins and map counters rely on the maps of a majority of the voters.
+TEST_F(MasterFailureTest, LeafVotersKeepACatalogChangeThroughPowerLoss) {
+  for (const bool polls_voters : {false, true}) {
+    SCOPED_TRACE(polls_voters);
+    StartCluster({.aggregator_count = 1, .leaf_count = 24});
+    SimulatedNode& master = cluster_->GetMaster();
+    ASSERT_EQ(AddCatalogEntry(master, "key"), OkStatus());
+    const uint64_t version = master.GetMap()->version();
+    uint64_t majority_version = 0;
+    if (polls_voters) {
+      master.control().FetchMapFromPeers([&](uint64_t result) { majority_version = result; });
+      for (int step = 0; step < 10'000 && majority_version == 0; ++step) {
+        cluster_->RunFor(microseconds(100));
+      }
+      ASSERT_GE(majority_version, version);
+    } else {
+      cluster_->RunFor(milliseconds(200));
+    }
+    for (SimulatedNode& node : cluster_->nodes()) node.LosePower();
+    // Each voter runs alone, so that it cannot fetch the map of another node.
+    for (SimulatedNode* voter : GetFollowers()) {
+      cluster_->StartNode(*voter);
+      cluster_->RunFor(milliseconds(100));
+      EXPECT_TRUE(voter->GetMap()->state().catalog().entries().contains("key")) << voter->name();
+      voter->Kill();
+    }
+  }
+}
+
 TEST_F(MasterFailureTest, NewClusterSurvivesPowerLossAtAnyStepOfItsFirstStart) {
   for (int step = 0; step < 150; ++step) {
     SCOPED_TRACE(step);
