@@ -105,6 +105,11 @@ std::shared_ptr<const MinimumSchemaVersions> PartitionHistory::GetMinimumVersion
   return versions;
 }
 
+bool PartitionHistory::HasSingleStateFrom(Timestamp timestamp) const {
+  return registered_states_.empty() &&
+         std::max(timestamp, max_timestamp_) == segments_.front().max_row_timestamp;
+}
+
 bool PartitionHistory::IsLastSegmentLong() const { return segments_.back().size > kMaxSegmentSize; }
 
 }  // namespace twinleaf::transaction

@@ -45,6 +45,8 @@ class PartitionHistory {
       Timestamp timestamp,
       const std::shared_ptr<const MinimumSchemaVersions>& present_versions) const;
 
+  // Returns whether the history has only one state, and that state is at or above `timestamp`.
+  bool HasSingleStateFrom(Timestamp timestamp) const;
   // Returns whether reads would gain from a new segment.
   bool IsLastSegmentLong() const;
   // At or above every applied change and every barrier.

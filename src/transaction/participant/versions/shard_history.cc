@@ -145,6 +145,11 @@ std::shared_ptr<WriteSet> ShardHistory::GetWriteSet(PartitionId id, Lsn lsn,
     if (auto write_set = partition->versions().FindPendingSet(lsn)) return write_set;
   }
   if (record.part_count != 0) return nullptr;
+  // After a restart, the first segment's rows can already have a replayed record. Its operands must
+  // not count twice, and a new segment supplies the same states.
+  if (!record.increments.empty() && copies_.at(id).HasSingleStateFrom(record.timestamp)) {
+    return nullptr;
+  }
   auto write_set = std::make_shared<WriteSet>(record.transaction, std::string(record.rows));
   write_set->increments = record.increments;
   write_set->field_codec = shard_.field_codec;
