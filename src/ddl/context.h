@@ -53,6 +53,9 @@ struct HeldUserLocks {
 // channel. They share its jobs, so that it takes effect once.
 struct SharedStatement {
   std::string id;
+  // The statements of one source run in order. The jobs of its last statement are never deleted,
+  // because they may be the only record that the statement has taken effect.
+  std::string source;
   // Fails if another session has completed the statement, whose jobs may have been deleted since.
   std::function<Status()> check_incomplete;
 };

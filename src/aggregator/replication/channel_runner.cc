@@ -146,7 +146,8 @@ class ChannelApplier {
     const bool starts_batch = batch_gtids_.empty();
     AddGtid(*transaction);
     source_time_ = transaction->time;
-    if (transaction->statement) TL_RETURN_IF_ERROR(ApplyStatement(*transaction->statement));
+    if (transaction->statement)
+      TL_RETURN_IF_ERROR(ApplyStatement(transaction->uuid, *transaction->statement));
     if (starts_batch) TL_RETURN_IF_ERROR(BeginBatch());
     for (const binlog::SourceRowsEvent& rows : transaction->row_events) {
       if (rows.table->database == "mysql" || rows.table->database == "sys") continue;
@@ -161,7 +162,7 @@ class ChannelApplier {
     return ends_batch ? CommitBatch() : OkStatus();
   }
 
-  Status ApplyStatement(const binlog::SourceStatement& statement) {
+  Status ApplyStatement(const std::string& source_uuid, const binlog::SourceStatement& statement) {
     if (channel_.ignores_statements() &&
         ToLowerAscii(sql::Lexer(statement.text, {}).ReadToken().text) == "truncate") {
       // The table also has the rows of other sources.
@@ -173,6 +174,7 @@ class ChannelApplier {
     TL_RETURN_IF_ERROR(rows_.SetForeignKeyChecks(statement.checks_foreign_keys));
     TL_RETURN_IF_ERROR(session_.Execute(statement.FormatSettings()).status());
     session_.session().set_database(statement.database);
+    shared_statement_.source = source_uuid;
     // A source repeats its GTIDs after RESET BINARY LOGS AND GTIDS.
     shared_statement_.id = FormatBatch() + statement.FormatSettings() + text;
     TL_RETURN_IF_ERROR(session_.Execute(text).status());

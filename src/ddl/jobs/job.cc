@@ -30,6 +30,15 @@ bool IsRewriteRetained(const Job& job, const JobMap& jobs) {
          std::cmp_less(later_count, kRetainedJobCount);
 }
 
+// See SharedStatement::source.
+bool BelongsToLastSharedStatement(const Job& job, const JobMap& jobs) {
+  return job.shared_source_hash() != 0 && job.state() == Job::SUCCEEDED &&
+         std::none_of(jobs.upper_bound(job.id()), jobs.end(), [&](const auto& entry) {
+           return entry.second.shared_source_hash() == job.shared_source_hash() &&
+                  entry.second.shared_statement_hash() != job.shared_statement_hash();
+         });
+}
+
 TableChange& FindOrAddChange(TableId table_id, Step& step) {
   for (TableChange& change : *step.mutable_tables()) {
     if (change.table_id() == table_id) return change;
@@ -128,8 +137,9 @@ StatusOr<uint64_t> JobEditor::StartJob(Job job) {
     const bool has_rewrite =
         old_job.rewrite().retains_former_rows() ||
         (old_job.has_rewrite() && snapshot_.catalog->FindTable(old_job.table_id()) != nullptr);
-    if (!has_rewrite || !IsRewriteRetained(old_job, snapshot_.jobs))
-      editor_.DeleteEntry(MakeJobKey(old_id));
+    const bool is_retained = (has_rewrite && IsRewriteRetained(old_job, snapshot_.jobs)) ||
+                             BelongsToLastSharedStatement(old_job, snapshot_.jobs);
+    if (!is_retained) editor_.DeleteEntry(MakeJobKey(old_id));
     --job_count;
   }
   TL_RETURN_IF_ERROR(PublishFirstStep(std::move(job)));

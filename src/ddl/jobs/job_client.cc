@@ -147,6 +147,10 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
       if (own_job != nullptr) editor.DeleteJob(own_job->id());
     }
     job.set_token(token);
+    if (const SharedStatement* shared = session_.shared_statement) {
+      job.set_shared_source_hash(XXH3_64bits(shared->source.data(), shared->source.size()));
+      job.set_shared_statement_hash(XXH3_64bits(shared->id.data(), shared->id.size()));
+    }
     uint64_t id = job.id();
     if (id != 0) {
       editor.PutJob(job);

@@ -48,6 +48,10 @@ def get_checksums(connection, *tables):
     return [int(value) for _, value in query(connection, f"CHECKSUM TABLE {', '.join(tables)}")]
 
 
+def count_status_updates(connection):
+    return query(connection, "SELECT update_count FROM twinleaf_replication.channels")[0][0]
+
+
 def run_with_setting(server, setting, statement):
     with pymysql.connect(host=HOST, port=server.port, user="root", autocommit=True) as session:
         query(session, f"SET {setting}")
@@ -175,9 +179,6 @@ def test_equal_json_values_identify_different_rows(source, connection, database)
 def test_concurrent_appliers_run_a_schema_change_once(
     cluster, source, connection, database, statement
 ):
-    def count_status_updates():
-        return query(connection, "SELECT update_count FROM twinleaf_replication.channels")[0][0]
-
     for table in ("t", "u"):
         query(source, f"CREATE TABLE {table} AS SELECT '{table}' AS name")
     wait_for_replica(connection, source)
@@ -190,11 +191,38 @@ def test_concurrent_appliers_run_a_schema_change_once(
         for _ in range(4):
             query(connection, "STOP REPLICA")
             query(connection, "START REPLICA")
-            wait_until(count_status_updates, "the start of the schema change")
+            wait_until(lambda: count_status_updates(connection), "the start of the schema change")
     wait_for_replica(connection, source)
     assert_equal_rows(source, connection, database)
     jobs = query(connection, "SHOW SCHEMA JOBS")
     assert sum(job[2] == database and job[1].split()[0] in statement for job in jobs) == 1
+
+
+def test_schema_change_without_its_gtid_is_not_repeated_after_many_jobs(
+    cluster, source, connection, database
+):
+    def list_rename_states():
+        jobs = query(connection, "SHOW SCHEMA JOBS")
+        return [job[4] for job in jobs if job[1:3] == ("RENAME TABLE", database)]
+
+    for table in ("t", "u"):
+        query(source, f"CREATE TABLE {table} AS SELECT '{table}' AS name")
+    wait_for_replica(connection, source)
+    with cluster.connect(database=database) as blocker:
+        query(connection, "STOP REPLICA")
+        query(blocker, "LOCK TABLES t READ")
+        query(source, "RENAME TABLE t TO x, u TO t, x TO u")
+        query(connection, "START REPLICA")
+        wait_until(lambda: count_status_updates(connection), "the start of the schema change")
+        # The applier completes the schema change, but can no longer commit its GTID.
+        query(connection, "STOP REPLICA")
+    wait_until(lambda: list_rename_states() == ["succeeded"], "the end of the schema change")
+    for index in range(210):
+        query(connection, f"CREATE OR REPLACE VIEW v AS SELECT {index}")
+    query(connection, "DROP VIEW v")
+    query(connection, "START REPLICA")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
 
 
 def test_ignored_truncation_stops_the_channel(source, connection):

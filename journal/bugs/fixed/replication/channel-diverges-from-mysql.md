@@ -22,4 +22,9 @@ one transaction at a time. `CREATE TABLE ... SELECT`, which stopped the channel 
 after a restart of the channel could both run that change, and a late `TRUNCATE` would delete newer rows. A lock cannot exclude an applier whose
 aggregator has paused. The token of the schema job is therefore derived from the GTID, and a second applier waits for the job of the first.
 
+**A third cause** was that the catalog kept only the last 100 jobs. After `STOP REPLICA` during a `RENAME TABLE` that exchanges two tables, and
+210 other schema changes, `START REPLICA` exchanged the tables back. A job now has hashes of its source's UUID and of its statement, and the jobs of
+each source's last statement are never deleted. A later statement of that source proves that the earlier GTID has committed. Releasing the job
+after that commit was rejected, because it needs a second change of the catalog, which can fail as well. The price is one job for each source.
+
 **Tests.** `tests/cluster/binary_log/test_migration.py` has a test for each symptom, which failed before the fix.
