@@ -102,8 +102,9 @@ Status LoadBatch(SqlConnection& connection, const Dataset& dataset, int64_t firs
   return OkStatus();
 }
 
-Status CreateSchema(const Options& options, io::EventLoop* loop, int64_t& loaded_row_count) {
-  const auto connection = CreateConnection(options, loop);
+Status CreateSchema(const Options& options, const io::Environment& environment,
+                    int64_t& loaded_row_count) {
+  const auto connection = CreateConnection(options, environment);
   TL_RETURN_IF_ERROR(connection->Open(options.hosts.front(), ""));
   for (const char* command : {"DROP DATABASE IF EXISTS ", "CREATE DATABASE "}) {
     TL_RETURN_IF_ERROR(connection->ExecuteText(command + options.database).status());
@@ -120,8 +121,8 @@ Status CreateSchema(const Options& options, io::EventLoop* loop, int64_t& loaded
 }
 
 // The other dashboards read only recent orders, through an index.
-Status CreateViews(const Options& options, io::EventLoop* loop) {
-  const auto connection = CreateConnection(options, loop);
+Status CreateViews(const Options& options, const io::Environment& environment) {
+  const auto connection = CreateConnection(options, environment);
   TL_RETURN_IF_ERROR(connection->Open(options.hosts.front(), options.database));
   return connection
       ->ExecuteText(
@@ -139,9 +140,9 @@ Status LoadMarketplace(const Options& options) {
   int64_t row_count = 0;
   int64_t next_id = 1;
   TL_RETURN_IF_ERROR(RunOnFiber([&](const io::Environment& environment) {
-    TL_RETURN_IF_ERROR(CreateSchema(options, environment.loop, row_count));
+    TL_RETURN_IF_ERROR(CreateSchema(options, environment, row_count));
     return RunConcurrently(environment.loop, options.connection_count, [&](size_t index) {
-      const auto connection = CreateConnection(options, environment.loop);
+      const auto connection = CreateConnection(options, environment);
       TL_RETURN_IF_ERROR(
           connection->Open(options.hosts[index % options.hosts.size()], options.database));
       while (next_id <= dataset.customer_count()) {
@@ -153,9 +154,8 @@ Status LoadMarketplace(const Options& options) {
     });
   }));
   if (options.creates_views) {
-    TL_RETURN_IF_ERROR(RunOnFiber([&](const io::Environment& environment) {
-      return CreateViews(options, environment.loop);
-    }));
+    TL_RETURN_IF_ERROR(RunOnFiber(
+        [&](const io::Environment& environment) { return CreateViews(options, environment); }));
   }
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   if (options.prints_json) {

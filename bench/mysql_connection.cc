@@ -6,10 +6,12 @@
 #include <errmsg.h>
 #include <fcntl.h>
 #include <mysql.h>
+#include <openssl/err.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <memory>
 #include <utility>
 
 #include "base/errors.h"
@@ -22,11 +24,14 @@ namespace {
 
 constexpr size_t kMaxColumnCount = 8;
 constexpr size_t kMaxPreparedValueSize = 128;
+constexpr unsigned kTlsConnectTimeoutSeconds = 10;
 
 class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watcher {
  public:
-  MysqlConnection(const Options& options, io::EventLoop* loop)
-      : options_(options), loop_(static_cast<io::EpollLoop*>(loop)) {}
+  MysqlConnection(const Options& options, const io::Environment& environment)
+      : options_(options),
+        loop_(static_cast<io::EpollLoop*>(environment.loop)),
+        workers_(environment.workers) {}
   ~MysqlConnection() override { Close(); }
 
   Status Open(const std::string& address, const std::string& database) override {
@@ -42,13 +47,13 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     mysql_options(mysql_, MYSQL_OPT_NONBLOCK, nullptr);
     mysql_options(mysql_, MYSQL_OPT_PROTOCOL, &protocol);
     mysql_options(mysql_, MYSQL_SET_CHARSET_NAME, "utf8mb4");
-    if (!options_.tls_ca_path.empty()) {
-      mysql_options(mysql_, MYSQL_OPT_SSL_CA, options_.tls_ca_path.c_str());
+    if (options_.tls_ca_path.empty()) {
+      is_open_ = Await(mysql_real_connect_start, mysql_real_connect_cont, mysql_, host.c_str(),
+                       options_.user.c_str(), options_.password.c_str(),
+                       database.empty() ? nullptr : database.c_str(), port, nullptr, 0) != nullptr;
+    } else {
+      ConnectWithTls(host, port, database);
     }
-    const MYSQL* result = Await(mysql_real_connect_start, mysql_real_connect_cont, mysql_,
-                                host.c_str(), options_.user.c_str(), options_.password.c_str(),
-                                database.empty() ? nullptr : database.c_str(), port, nullptr, 0);
-    is_open_ = result != nullptr;
     if (!is_open_) return TakeError();
     // After a TLS handshake, the library leaves the socket blocking.
     fcntl(mysql_get_socket(mysql_), F_SETFL, O_NONBLOCK);
@@ -102,6 +107,31 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
   }
 
  private:
+  // The library's TLS handshake blocks even in its non-blocking interface. On the loop, it would
+  // stall all other connections, so it runs on a worker thread, which owns the handle meanwhile.
+  void ConnectWithTls(const std::string& host, uint32_t port, const std::string& database) {
+    mysql_options(mysql_, MYSQL_OPT_SSL_CA, options_.tls_ca_path.c_str());
+    mysql_options(mysql_, MYSQL_OPT_CONNECT_TIMEOUT, &kTlsConnectTimeoutSeconds);
+    std::unique_ptr<MYSQL, decltype(&mysql_close)> handle(std::exchange(mysql_, nullptr),
+                                                          mysql_close);
+    // Expires if the fiber is unwound.
+    const auto event = std::make_shared<io::FiberEvent>();
+    workers_->Submit([this, &options = options_, loop = loop_, handle = std::move(handle),
+                      weak_event = std::weak_ptr(event), host, port, database]() mutable {
+      const bool is_open = mysql_real_connect(handle.get(), host.c_str(), options.user.c_str(),
+                                              options.password.c_str(),
+                                              database.empty() ? nullptr : database.c_str(), port,
+                                              nullptr, 0) != nullptr;
+      loop->Post([this, handle = std::move(handle), weak_event, is_open]() mutable {
+        if (weak_event.expired()) return;
+        mysql_ = handle.release();
+        is_open_ = is_open;
+        weak_event.lock()->Notify();
+      });
+    });
+    event->Wait();
+  }
+
   // Calls a `_start` function of libmariadb, and its `_cont` function whenever the socket is ready.
   template <typename Start, typename Result, typename Handle, typename... Arguments>
   Result Await(Start start, int (*resume)(Result*, Handle*, int), Handle* handle,
@@ -116,7 +146,11 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
       awaited = resume(&result, handle, awaited & (MYSQL_WAIT_READ | MYSQL_WAIT_WRITE));
     }
     // The library closes the socket after a failure, and another connection may reuse its number.
-    if (mysql_get_socket(mysql_) != descriptor_) Unwatch();
+    if (mysql_get_socket(mysql_) != descriptor_) {
+      Unwatch();
+      // An entry in the thread's error queue would fail the next TLS read of any connection.
+      ERR_clear_error();
+    }
     return result;
   }
 
@@ -164,6 +198,7 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
   }
 
   Status TakeError(MYSQL_STMT* statement = nullptr) {
+    ERR_clear_error();
     const bool is_prepared = statement != nullptr;
     const unsigned number = is_prepared ? mysql_stmt_errno(statement) : mysql_errno(mysql_);
     if (number >= CR_MIN_ERROR && number <= CR_MAX_ERROR) is_open_ = false;
@@ -183,10 +218,12 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     Unwatch();
     mysql_close(std::exchange(mysql_, nullptr));
     for (const auto& [sql, statement] : std::exchange(statements_, {})) mysql_stmt_close(statement);
+    ERR_clear_error();
   }
 
   const Options& options_;
   io::EpollLoop* loop_;
+  io::WorkerPool* workers_;
   MYSQL* mysql_ = nullptr;
   int descriptor_ = -1;
   bool is_open_ = false;
@@ -196,8 +233,9 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
 
 }  // namespace
 
-std::unique_ptr<SqlConnection> CreateMysqlConnection(const Options& options, io::EventLoop* loop) {
-  return std::make_unique<MysqlConnection>(options, loop);
+std::unique_ptr<SqlConnection> CreateMysqlConnection(const Options& options,
+                                                     const io::Environment& environment) {
+  return std::make_unique<MysqlConnection>(options, environment);
 }
 
 }  // namespace twinleaf::bench

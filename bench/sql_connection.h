@@ -11,7 +11,7 @@
 
 #include "base/status.h"
 #include "bench/options.h"
-#include "io/event_loop.h"
+#include "io/environment.h"
 
 namespace twinleaf::bench {
 
@@ -55,15 +55,17 @@ class SqlConnection {
                                                 std::initializer_list<Parameter> parameters) = 0;
 };
 
-// `loop` belongs to a LinuxRuntime. Both arguments must outlive the connection.
-std::unique_ptr<SqlConnection> CreateMysqlConnection(const Options& options, io::EventLoop* loop);
+// The loop belongs to a LinuxRuntime. That runtime and `options` must outlive the connection.
+std::unique_ptr<SqlConnection> CreateMysqlConnection(const Options& options,
+                                                     const io::Environment& environment);
 std::unique_ptr<SqlConnection> CreatePostgresqlConnection(const Options& options,
                                                           io::EventLoop* loop);
 
 inline std::unique_ptr<SqlConnection> CreateConnection(const Options& options,
-                                                       io::EventLoop* loop) {
-  return options.dialect == Dialect::kPostgresql ? CreatePostgresqlConnection(options, loop)
-                                                 : CreateMysqlConnection(options, loop);
+                                                       const io::Environment& environment) {
+  return options.dialect == Dialect::kPostgresql
+             ? CreatePostgresqlConnection(options, environment.loop)
+             : CreateMysqlConnection(options, environment);
 }
 
 }  // namespace twinleaf::bench

@@ -103,7 +103,7 @@ class Verifier {
     const size_t range_count = CountRanges(max_id);
     std::atomic<size_t> next_index = 0;
     const auto check_ranges = [&](const io::Environment& environment) {
-      const auto connection = CreateConnection(options_, environment.loop);
+      const auto connection = CreateConnection(options_, environment);
       Status status;
       for (size_t i = 0; i < options_.hosts.size() && !connection->IsOpen(); ++i) {
         status = connection->Open(options_.hosts[i], options_.database);

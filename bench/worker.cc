@@ -41,7 +41,7 @@ class ConnectionPool {
     return RunConcurrently(environment_.loop, kConcurrentConnectCount, [&](size_t) {
       while (connections_.size() < count) {
         SqlConnection* connection =
-            connections_.emplace_back(CreateConnection(options_, environment_.loop)).get();
+            connections_.emplace_back(CreateConnection(options_, environment_)).get();
         TL_RETURN_IF_ERROR(OpenConnection(*connection, options_.hosts));
         idle_connections_.push_back(connection);
       }

@@ -107,7 +107,10 @@ class Machine:
             ]
         with (self.output_directory / f"{name}.log").open("a") as log:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        (self.data_directory / f"{name}.pid").write_text(str(process.pid))
+        # Another thread reads the file during a restart.
+        temporary_path = self.data_directory / f"{name}.new"
+        temporary_path.write_text(str(process.pid))
+        temporary_path.replace(self.data_directory / f"{name}.pid")
 
     def get_pid(self, name: str) -> int:
         return int((self.data_directory / f"{name}.pid").read_text())

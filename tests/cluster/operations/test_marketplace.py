@@ -1,11 +1,18 @@
 """The marketplace workload on real processes, through failures."""
 
+import contextlib
+import os
+import signal
+import socket
+import struct
 import subprocess
 import time
 
 import pytest
+from pymysql.constants import CLIENT
 
-from tests.cluster.harness import Marketplace, query, wait_until
+from bench.separate_machines.machine import create_credentials
+from tests.cluster.harness import TWINLEAF_BENCH, Marketplace, query, wait_until
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=60", "--duration=600")
 
@@ -93,3 +100,32 @@ def test_verify_fails_on_corrupted_data(cluster, expected_message):
     result = subprocess.run(marketplace.get_command("verify"), capture_output=True, text=True)
     assert result.returncode != 0
     assert expected_message in result.stdout
+
+
+def test_stalled_tls_handshake_delays_no_other_connection(tmp_path):
+    create_credentials(tmp_path / "credentials")
+    capabilities = CLIENT.LONG_PASSWORD | CLIENT.PROTOCOL_41 | CLIENT.SSL | CLIENT.SECURE_CONNECTION
+    greeting = struct.pack(
+        "<B6sI8sxHB15x12sx", 10, b"8.4.0", 1, b"a" * 8, capabilities, 45, b"a" * 12
+    )
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        listener.settimeout(60)
+        process = subprocess.Popen(
+            [
+                *(TWINLEAF_BENCH, "marketplace", "run", "--processes=1", "--connections=2"),
+                f"--hosts=127.0.0.1:{listener.getsockname()[1]}",
+                f"--tls-ca={tmp_path}/credentials/server.pem",
+                f"--ledger={tmp_path}/ledger",
+            ],
+            start_new_session=True,
+        )
+        stack.callback(process.wait)
+        stack.callback(os.killpg, process.pid, signal.SIGKILL)
+        for _ in range(2):
+            connection = stack.enter_context(listener.accept()[0])
+            connection.settimeout(8)
+            connection.sendall(struct.pack("<I", len(greeting)) + greeting)
+            # The request for TLS has 36 bytes. A handshake record follows, and gets no answer.
+            with connection.makefile("rb") as stream:
+                assert stream.read(37)[36:] == b"\x16"
