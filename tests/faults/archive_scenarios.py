@@ -15,7 +15,7 @@ from tests.faults.experiment import Experiment
 from tests.faults.history import Kind, Observation, Operation
 from tests.faults.injection import inject_random_faults
 
-STANDBY_PORT_OFFSET = 500
+MAX_PORTS_PER_NODE = 3
 
 
 def check_promoted_state(run: Experiment, connection: pymysql.Connection) -> None:
@@ -42,7 +42,7 @@ def promote_standby(run: Experiment, seconds: float) -> None:
     cluster, pair, master = run.cluster, run.choose_pair(), run.cluster.wait_for_master()
     standby = Cluster(
         cluster.directory / "standby",
-        cluster.base_port + STANDBY_PORT_OFFSET,
+        cluster.base_port + MAX_PORTS_PER_NODE * len(cluster.nodes),
         aggregators=1,
         leaves=2,
         threads=1,
