@@ -17,9 +17,11 @@ namespace cluster_version {
 
 // The formats of release 0.4.0. Earlier releases had no cluster version.
 inline constexpr ClusterVersion kBaseline = 5;
+// The formats of release 0.4.1: every message, program and record that its bug fixes have changed.
+inline constexpr ClusterVersion kSafetyFixes = 6;
 
 // What this build supports. `min` must not exceed the previous release's `max`.
-inline constexpr VersionRange kSupported = {.min = kBaseline, .max = kBaseline};
+inline constexpr VersionRange kSupported = {.min = kBaseline, .max = kSafetyFixes};
 
 }  // namespace cluster_version
 
