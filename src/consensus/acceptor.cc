@@ -46,7 +46,8 @@ void Acceptor::HandleVoteRequest(NodeId candidate_id, const VoteRequest& request
   SendMessage(*transport_, candidate_id, message);
 }
 
-void Acceptor::HandleReplicateRequest(NodeId leader_id, ReplicateRequest request) {
+void Acceptor::HandleReplicateRequest(NodeId leader_id, ReplicateRequest request,
+                                      std::shared_ptr<const AcceptorState> local_proposal) {
   const uint64_t term = request.term();
   const uint64_t round = request.round();
   // The accepted index proves that the one before it is committed. A leader below that one has
@@ -57,15 +58,14 @@ void Acceptor::HandleReplicateRequest(NodeId leader_id, ReplicateRequest request
     return;
   }
   RecordLeaderContact(leader_id);
-  std::optional<std::string> payload;
+  std::shared_ptr<const AcceptorState> next;
   if (request.has_value() && (term != accepted().term() || request.index() > accepted().index())) {
-    payload = DecodePayload(request.payload(), accepted().payload());
+    // A term has one leader, which proposes one value for each index.
+    const bool is_local = local_proposal != nullptr && local_proposal->accepted().term() == term &&
+                          local_proposal->accepted().index() == request.index();
+    next = is_local ? std::move(local_proposal) : DecodeState(request);
   }
-  if (payload) {
-    auto next = std::make_shared<AcceptorState>();
-    next->set_promised_term(term);
-    *next->mutable_accepted() = std::move(*request.mutable_value());
-    next->mutable_accepted()->set_payload(*std::move(payload));
+  if (next != nullptr) {
     state_ = std::move(next);
     writer_.Write([this, leader_id, term, round, index = accepted().index()] {
       durable_term_ = term;
@@ -80,6 +80,16 @@ void Acceptor::HandleReplicateRequest(NodeId leader_id, ReplicateRequest request
 
 void Acceptor::HandleLinkFailure(NodeId node_id) {
   if (node_id == leader_id_) leader_id_ = 0;
+}
+
+std::shared_ptr<const AcceptorState> Acceptor::DecodeState(ReplicateRequest& request) const {
+  std::optional<std::string> payload = DecodePayload(request.payload(), accepted().payload());
+  if (!payload) return nullptr;
+  auto state = std::make_shared<AcceptorState>();
+  state->set_promised_term(request.term());
+  *state->mutable_accepted() = std::move(*request.mutable_value());
+  state->mutable_accepted()->set_payload(*std::move(payload));
+  return state;
 }
 
 bool Acceptor::IsFollowingOtherLeader(NodeId candidate_id) const {

@@ -21,7 +21,10 @@ class Acceptor {
            AcceptorState state);
 
   void HandleVoteRequest(NodeId candidate_id, const VoteRequest& request);
-  void HandleReplicateRequest(NodeId leader_id, ReplicateRequest request);
+  // `local_proposal` is Leader::proposal() if this node leads, and otherwise null. If it has the
+  // value of `request`, it is shared, which saves a copy of the payload.
+  void HandleReplicateRequest(NodeId leader_id, ReplicateRequest request,
+                              std::shared_ptr<const AcceptorState> local_proposal);
 
   // A leader whose link has failed is no reason to refuse a pre-vote.
   void HandleLinkFailure(NodeId node_id);
@@ -30,6 +33,8 @@ class Acceptor {
   bool is_verified() const { return is_verified_; }
 
  private:
+  // Returns null if the payload of `request` needs another base than the accepted one.
+  std::shared_ptr<const AcceptorState> DecodeState(ReplicateRequest& request) const;
   bool IsFollowingOtherLeader(NodeId candidate_id) const;
   void RecordLeaderContact(NodeId leader_id);
   void SendReplicateReply(NodeId leader_id, uint64_t term, uint64_t round, bool is_rejected);

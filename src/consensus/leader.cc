@@ -11,15 +11,22 @@ namespace {
 
 constexpr Duration kStepDownTimeout = 2 * kLeaderTimeout;
 
+std::shared_ptr<const AcceptorState> MakeProposal(Value value) {
+  auto proposal = std::make_shared<AcceptorState>();
+  proposal->set_promised_term(value.term());
+  *proposal->mutable_accepted() = std::move(value);
+  return proposal;
+}
+
 }  // namespace
 
 Leader::Leader(const io::Environment& environment, rpc::Transport* transport, Value adopted,
                Task committed, Task deposed)
     : environment_(environment),
       transport_(transport),
-      value_(std::move(adopted)),
-      adopted_index_(value_.index()),
-      payload_delta_(EncodePayload(value_.payload(), value_.payload())),
+      proposal_(MakeProposal(std::move(adopted))),
+      adopted_index_(value().index()),
+      payload_delta_(EncodePayload(value().payload(), value().payload())),
       committed_(std::move(committed)),
       deposed_(std::move(deposed)),
       confirmed_time_(environment.clock->GetMonotonicTime()),
@@ -29,17 +36,19 @@ Leader::Leader(const io::Environment& environment, rpc::Transport* transport, Va
 }
 
 void Leader::Propose(std::string payload, const std::set<NodeId>& voter_ids, Task committed) {
-  TL_CHECK(!committed_, "index {} is not committed yet", value_.index());
+  TL_CHECK(!committed_, "index {} is not committed yet", value().index());
   committed_ = std::move(committed);
-  value_.set_index(value_.index() + 1);
-  payload_delta_ = EncodePayload(payload, value_.payload());
+  payload_delta_ = EncodePayload(payload, value().payload());
   whole_payload_.reset();
-  value_.set_payload(std::move(payload));
-  value_.clear_previous_voter_ids();
-  if (!std::ranges::equal(voter_ids, value_.voter_ids())) {
-    value_.mutable_previous_voter_ids()->Swap(value_.mutable_voter_ids());
-    value_.mutable_voter_ids()->Add(voter_ids.begin(), voter_ids.end());
+  Value next = CopyWithoutPayload(value());
+  next.set_index(next.index() + 1);
+  next.set_payload(std::move(payload));
+  next.clear_previous_voter_ids();
+  if (!std::ranges::equal(voter_ids, next.voter_ids())) {
+    next.mutable_previous_voter_ids()->Swap(next.mutable_voter_ids());
+    next.mutable_voter_ids()->Add(voter_ids.begin(), voter_ids.end());
   }
+  proposal_ = MakeProposal(std::move(next));
   UpdateFollowers();
   StartRound();
 }
@@ -67,7 +76,7 @@ Duration Leader::GetQuorumAge() const {
 
 void Leader::HandleReplicateReply(NodeId node_id, BootId boot_id, const ReplicateReply& reply) {
   const auto entry = followers_.find(node_id);
-  if (is_deposed_ || reply.term() != value_.term() || entry == followers_.end()) return;
+  if (is_deposed_ || reply.term() != value().term() || entry == followers_.end()) return;
   if (reply.is_rejected()) {
     StepDown();
     return;
@@ -76,7 +85,7 @@ void Leader::HandleReplicateReply(NodeId node_id, BootId boot_id, const Replicat
   if (boot_id != follower.boot_id) {
     follower = {.boot_id = boot_id,
                 .first_round = round_ + 1,
-                .first_index = value_.index(),
+                .first_index = value().index(),
                 .value_round = follower.value_round,
                 .sent_index = follower.sent_index};
   }
@@ -84,7 +93,7 @@ void Leader::HandleReplicateReply(NodeId node_id, BootId boot_id, const Replicat
   follower.accepted_index = reply.accepted_index();
   follower.durable_index = reply.durable_index();
   follower.is_verified = reply.is_verified();
-  if (follower.accepted_index != value_.index() &&
+  if (follower.accepted_index != value().index() &&
       follower.answered_round >= follower.value_round && follower.value_round != round_) {
     SendRequest(node_id, follower);
   }
@@ -92,7 +101,7 @@ void Leader::HandleReplicateReply(NodeId node_id, BootId boot_id, const Replicat
 }
 
 void Leader::UpdateFollowers() {
-  std::set<NodeId> node_ids = GetAllVoters(value_);
+  std::set<NodeId> node_ids = GetAllVoters(value());
   node_ids.insert(learner_ids_.begin(), learner_ids_.end());
   std::erase_if(followers_, [&](const auto& entry) { return !node_ids.contains(entry.first); });
   for (const NodeId node_id : node_ids) followers_.try_emplace(node_id);
@@ -118,12 +127,12 @@ void Leader::StartRound() {
 void Leader::SendRequest(NodeId node_id, Follower& follower) {
   RegisterMessage message;
   ReplicateRequest& request = *message.mutable_replicate_request();
-  request.set_term(value_.term());
+  request.set_term(value().term());
   request.set_round(round_);
-  request.set_index(value_.index());
-  if (follower.accepted_index != value_.index() &&
+  request.set_index(value().index());
+  if (follower.accepted_index != value().index() &&
       follower.answered_round >= follower.value_round) {
-    *request.mutable_value() = CopyWithoutPayload(value_);
+    *request.mutable_value() = CopyWithoutPayload(value());
     *request.mutable_payload() = ChoosePayload(follower);
     follower.value_round = round_;
   }
@@ -136,12 +145,12 @@ void Leader::SendRequest(NodeId node_id, Follower& follower) {
 
 // A follower ignores a delta whose base it lacks, so each value is sent as one at most once.
 const EncodedPayload& Leader::ChoosePayload(Follower& follower) {
-  const uint64_t index = value_.index();
+  const uint64_t index = value().index();
   if (std::exchange(follower.sent_index, index) != index &&
       (index == adopted_index_ || follower.accepted_index + 1 == index)) {
     return payload_delta_;
   }
-  if (!whole_payload_) whole_payload_ = EncodePayload(value_.payload(), {});
+  if (!whole_payload_) whole_payload_ = EncodePayload(value().payload(), {});
   return *whole_payload_;
 }
 
@@ -150,7 +159,7 @@ bool Leader::HasQuorum(absl::FunctionRef<bool(const Follower&)> agrees) const {
   for (const auto& [node_id, follower] : followers_) {
     if (agrees(follower)) votes[node_id] = follower.is_verified;
   }
-  return IsQuorum(value_, votes);
+  return IsQuorum(value(), votes);
 }
 
 void Leader::CompleteRoundsAndProposal() {
@@ -164,7 +173,7 @@ void Leader::CompleteRoundsAndProposal() {
     for (Task& callback : round.callbacks) callback();
   }
   if (committed_ && HasQuorum([&](const Follower& follower) {
-        return follower.durable_index == value_.index();
+        return follower.durable_index == value().index();
       })) {
     std::exchange(committed_, nullptr)();
   }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -49,7 +50,9 @@ class Leader {
   void HandleReplicateReply(NodeId node_id, BootId boot_id, const ReplicateReply& reply);
 
   // The last proposal.
-  const Value& value() const { return value_; }
+  const Value& value() const { return proposal_->accepted(); }
+  // The state of a voter that has accepted value(). The leader's own voter shares it.
+  const std::shared_ptr<const AcceptorState>& proposal() const { return proposal_; }
 
  private:
   struct Follower {
@@ -83,9 +86,9 @@ class Leader {
 
   io::Environment environment_;
   rpc::Transport* transport_;
-  Value value_;
+  std::shared_ptr<const AcceptorState> proposal_;
   const uint64_t adopted_index_;
-  // The payload of `value_`, encoded against the previous one, and on demand without a base.
+  // The payload of value(), encoded against the previous one, and on demand without a base.
   EncodedPayload payload_delta_;
   std::optional<EncodedPayload> whole_payload_;
   Task committed_;

@@ -68,7 +68,10 @@ void ReplicatedRegister::HandleMessage(const rpc::Message& message) {
   if (parsed.has_vote_request()) {
     acceptor_.HandleVoteRequest(sender_id, parsed.vote_request());
   } else if (parsed.has_replicate_request()) {
-    acceptor_.HandleReplicateRequest(sender_id, std::move(*parsed.mutable_replicate_request()));
+    acceptor_.HandleReplicateRequest(sender_id, std::move(*parsed.mutable_replicate_request()),
+                                     leader_ && sender_id == transport_->GetLocalEndpoint().node_id
+                                         ? leader_->proposal()
+                                         : nullptr);
   } else if (parsed.has_vote_reply() && election_) {
     election_->HandleVoteReply(sender_id, message.sender_boot_id,
                                std::move(*parsed.mutable_vote_reply()));
