@@ -11,6 +11,7 @@ import itertools
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
+from typing import NamedTuple
 
 import pymysql
 
@@ -22,6 +23,20 @@ from tests.faults.injection import STALL_SECONDS, repeat_steps, retry_sql
 CLIENT_COUNT = 48
 ROWS_PER_TRANSFER = 2
 ACKNOWLEDGED = 0
+COMMITTED_IN_DOUBT = "in_doubt_committed"
+
+
+class ReportedChange(NamedTuple):
+    transfer: int
+    outcome: str
+    partition_id: int
+
+
+class ForcedImage(NamedTuple):
+    leaf: str
+    partner: str
+    # The transfers that were acknowledged before the image of `leaf` was taken.
+    saved_transfers: set[int]
 
 
 class TransferHistory:
@@ -33,6 +48,7 @@ class TransferHistory:
         self._run = run
         self._database = f"{run.database}_transfers"
         self._transfer_ids = itertools.count()
+        self._first_map_version = run.cluster.get_status()["map_version"]
         retry_sql(run, f"CREATE DATABASE {self._database}")
         retry_sql(run, f"CREATE TABLE {self._database}.entries (id INT PRIMARY KEY, transfer INT)")
 
@@ -49,20 +65,28 @@ class TransferHistory:
     def list_transfers(self, result: int) -> set[int]:
         return {transfer for transfer, code in self.results.copy().items() if code == result}
 
-    def check(self, saved_transfers: set[int]) -> None:
-        """`saved_transfers` were acknowledged before the forced disk image was taken."""
+    def check(self, image: ForcedImage) -> None:
         run = self._run
         sql = f"SELECT transfer, COUNT(*) FROM {self._database}.entries GROUP BY transfer"
         row_counts = {row[0]: row[1] for row in retry_sql(run, sql)}
         whole = {transfer for transfer, count in row_counts.items() if count == ROWS_PER_TRANSFER}
-        cut, reported = row_counts.keys() - whole, self._list_reported_transfers()
+        cut, changes = row_counts.keys() - whole, self._list_reported_changes()
+        # Every other outcome claims that a part of the transaction is missing.
+        reported = {each.transfer for each in changes if each.outcome != COMMITTED_IN_DOUBT}
+        in_doubt = {each.transfer for each in changes if each.outcome == COMMITTED_IN_DOUBT}
+        # Only a promoted partner can have refused a prepare record that the image has.
+        unverified_ids = self._list_unverified_partitions()
+        if unverified_ids and not self._was_partner_promoted(image.leaf, image.partner):
+            run.report("needless doubt", f"unverified_writes without a failover of {image.leaf}")
+        unverified = {each.transfer for each in changes if each.partition_id in unverified_ids}
         refused = self.list_transfers(RETRYABLE_ERROR)
         run.result.figures.update(cut_transfers=len(cut), refused_transfers=len(refused))
         for check, transfers in {
-            "split commit": saved_transfers - whole,
+            "split commit": image.saved_transfers - whole,
             "revived commit": refused & row_counts.keys(),
             "unreported cut transaction": cut - reported,
-            "wrongly reported transaction": reported - cut,
+            "wrongly reported transaction": (reported - cut) | (in_doubt - whole),
+            "needless doubt": in_doubt - unverified,
         }.items():
             if transfers:
                 run.report(check, f"{len(transfers)} transfers, such as {min(transfers)}")
@@ -78,20 +102,45 @@ class TransferHistory:
             self.results[transfer] = error.args[0]
             time.sleep(0.05)
 
-    def _list_reported_transfers(self) -> set[int]:
+    def _list_reported_changes(self) -> list[ReportedChange]:
         tables = self._run.run_sql(
             "SELECT table_name FROM information_schema.tables"
             " WHERE table_schema = 'twinleaf_recovery'"
         )
-        return {
-            int(row_image.split()[-1])
+        return [
+            ReportedChange(int(row_image.split()[-1]), outcome, partition_id)
             for (table,) in tables
-            for (row_image,) in retry_sql(
+            for row_image, outcome, partition_id in retry_sql(
                 self._run,
-                f"SELECT row_image FROM twinleaf_recovery.{table}"
+                f"SELECT row_image, outcome, partition_id FROM twinleaf_recovery.{table}"
                 f" WHERE table_schema = '{self._database}'",
             )
-        }
+        ]
+
+    def _list_unverified_partitions(self) -> set[int]:
+        findings = self._run.run_sql(
+            "SELECT partitions FROM information_schema.data_loss WHERE kind = 'unverified_writes'"
+            " AND force_id = (SELECT MAX(force_id) FROM information_schema.data_loss)"
+        )
+        return {int(partition) for (partitions,) in findings for partition in partitions.split(",")}
+
+    def _was_partner_promoted(self, leaf: str, partner: str) -> bool:
+        """Returns whether the master has declared `leaf` down while `partner` counted as up.
+
+        When both are killed, that depends on which failure the master detects first.
+        """
+        events = self._run.run_sql(
+            "SELECT node, kind FROM information_schema.cluster_events"
+            f" WHERE map_version > {self._first_map_version} AND node IN ('{leaf}', '{partner}')"
+            f" AND kind IN ('leaf_failed', 'node_recovered') ORDER BY map_version, node = '{leaf}'"
+        )
+        is_partner_up = True
+        for node, kind in events:
+            if node == partner:
+                is_partner_up = kind == "node_recovered"
+            elif kind == "leaf_failed" and is_partner_up:
+                return True
+        return False
 
 
 def force_saved_disk(run: Experiment, leaf: str, partner: str) -> None:
@@ -115,7 +164,7 @@ def force_saved_disk(run: Experiment, leaf: str, partner: str) -> None:
     cluster.wait_until_healthy()
 
 
-def lose_commit_records(run: Experiment, history: TransferHistory) -> set[int]:
+def lose_commit_records(run: Experiment, history: TransferHistory) -> ForcedImage:
     """The image has only the prepare records of its last acknowledged transfers."""
     cluster, pair = run.cluster, run.choose_pair()
     with history.record():
@@ -126,10 +175,10 @@ def lose_commit_records(run: Experiment, history: TransferHistory) -> set[int]:
         time.sleep(2)  # The other participants delete the outcomes.
         cluster.kill_nodes(pair)
         force_saved_disk(run, *pair)
-    return saved_transfers
+    return ForcedImage(pair[0], pair[1], saved_transfers)
 
 
-def lose_withdrawals(run: Experiment, history: TransferHistory) -> set[int]:
+def lose_withdrawals(run: Experiment, history: TransferHistory) -> ForcedImage:
     """The pair withdraws votes after the image, because another pair has died with its prepares."""
     cluster, (pair, other_pair) = run.cluster, run.choose_pairs(2)
     with history.record():
@@ -144,13 +193,12 @@ def lose_withdrawals(run: Experiment, history: TransferHistory) -> set[int]:
         cluster.kill_nodes([*pair, history.aggregator])
     cluster.start_nodes([*other_pair, history.aggregator])
     force_saved_disk(run, *pair)
-    return saved_transfers
+    return ForcedImage(pair[0], pair[1], saved_transfers)
 
 
 def force_stale_image(
-    run: Experiment, fault: Callable[[Experiment, TransferHistory], set[int]]
+    run: Experiment, fault: Callable[[Experiment, TransferHistory], ForcedImage]
 ) -> None:
-    """`fault` returns the transfers that were acknowledged before it took the image."""
     with run.cluster.limit_witness_logs(0):
         history = TransferHistory(run)
         history.check(fault(run, history))
