@@ -55,9 +55,12 @@ def start_cluster():
         yield lambda **options: stack.enter_context(run_cluster(next(base_ports), **options))
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster():
-    """A healthy cluster of 3 aggregators and 4 leaves that tests share."""
+    """A healthy cluster of 3 aggregators and 4 leaves that the tests of one module share.
+
+    Which modules run in one worker depends on timing, so they must not share accounts or settings.
+    """
     with run_cluster(FIRST_PORT, threads=2, partitions=16) as shared_cluster:
         yield shared_cluster
 
@@ -84,7 +87,7 @@ def s3_server(tmp_path, monkeypatch):
 
 @pytest.fixture
 def database(cluster):
-    """The name of a new, empty database in the shared cluster."""
+    """The name of a new, empty database in the cluster of the module."""
     name = f"test_{next(DATABASE_NUMBERS)}"
     with cluster.connect() as connection:
         query(connection, f"CREATE DATABASE {name}")
