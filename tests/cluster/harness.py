@@ -24,6 +24,7 @@ TWINLEAF = str(BUILD_DIRECTORY / "twinleaf")
 TWINLEAF_BENCH = str(BUILD_DIRECTORY / "twinleaf-bench")
 HOST = "127.0.0.1"
 RETRYABLE_ERROR = 1213
+READ_TIMEOUT_SECONDS = 120
 CRASH_PATTERN = re.compile(r"check failed|\*\*\* SIG|Sanitizer|runtime error:")
 
 T = TypeVar("T")
@@ -130,7 +131,12 @@ class Cluster:
 
     def connect(self, aggregator_index: int = 0, **options: Any) -> pymysql.Connection:
         """Connects as root with autocommit on, unless `options` say otherwise."""
-        defaults = {"user": "root", "autocommit": True, "charset": "utf8mb4", "read_timeout": 120}
+        defaults = {
+            "user": "root",
+            "autocommit": True,
+            "charset": "utf8mb4",
+            "read_timeout": READ_TIMEOUT_SECONDS,
+        }
         port = self.mysql_ports[aggregator_index]
         return pymysql.connect(host=HOST, port=port, **{**defaults, **options})
 

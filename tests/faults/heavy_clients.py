@@ -16,7 +16,7 @@ from typing import Any
 import pymysql
 from pymysql.constants import COMMAND
 
-from tests.cluster.harness import Cluster, query
+from tests.cluster.harness import READ_TIMEOUT_SECONDS, Cluster, query
 
 # Each of these names a limit.
 LIMIT_ERRORS = (1041, 1197, 1461, 3170, 3699)
@@ -114,15 +114,23 @@ class HeavyClients:
 
     def sort_and_group(self) -> None:
         pairs = "small x, small y WHERE y.a < 1000"
+        value = "x.n * 1000 + y.n"
+        count_sql = f"SELECT COUNT(DISTINCT {value}) FROM {pairs}"
+        client_count = 8
 
         def run_queries(connection: pymysql.Connection, _: int) -> None:
-            value = "x.n * 1000 + y.n"
-            self._run(connection, f"SELECT COUNT(DISTINCT {value}) FROM {pairs}", 10_000_000)
+            self._run(connection, count_sql, 10_000_000)
             self._run(
                 connection, f"SELECT {value} v FROM {pairs} ORDER BY v LIMIT 9000000, 1", 9_000_000
             )
 
-        self._run_clients(8, run_queries)
+        # The clients can share one aggregator thread, so their time depends on the machine. One that
+        # gets less than half of its share of the thread counts as starved.
+        start_time = time.monotonic()
+        self._run_clients(1, lambda connection, _: self._run(connection, count_sql, 10_000_000))
+        shared_seconds = client_count * (time.monotonic() - start_time)
+        timeout_seconds = max(READ_TIMEOUT_SECONDS, 2 * shared_seconds)
+        self._run_clients(client_count, run_queries, read_timeout=timeout_seconds)
         with self._connect() as connection:
             values = "(SELECT x.n * 30 + y.n v FROM small x, small y WHERE y.a < 30) pairs"
             for selection, expected in (
@@ -211,12 +219,14 @@ class HeavyClients:
 
         self._run_clients(8, fill)
 
-    def _connect(self) -> pymysql.Connection:
-        return self._cluster.connect(database=self._database, max_allowed_packet=1 << 30)
+    def _connect(self, **options: Any) -> pymysql.Connection:
+        return self._cluster.connect(database=self._database, max_allowed_packet=1 << 30, **options)
 
-    def _run_clients(self, count: int, run: Callable[[pymysql.Connection, int], None]) -> None:
+    def _run_clients(
+        self, count: int, run: Callable[[pymysql.Connection, int], object], **options: Any
+    ) -> None:
         def run_client(index: int) -> None:
-            with self._connect() as connection:
+            with self._connect(**options) as connection:
                 run(connection, index)
 
         with ThreadPoolExecutor(count) as pool:
