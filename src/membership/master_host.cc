@@ -46,6 +46,7 @@ Status MasterHost::OpenRegister(const std::string& path) {
 }
 
 void MasterHost::HandleTick() {
+  peer_clocks_.UpdateMedian(*distributor_->map(), environment_.clock->GetMonotonicTime());
   const Node* node = distributor_->map()->FindNode(description_->id());
   const bool is_manual = distributor_->map()->state().settings().is_election_manual();
   if (has_resigned_ || (node != nullptr && node->is_degraded() && !is_manual)) OfferMasterRole();
@@ -89,6 +90,15 @@ void MasterHost::HandleHeartbeat(master::Requester sender, const master::Heartbe
   reply.set_heartbeat_send_time_microseconds(heartbeat.send_time_microseconds());
   reply.set_wall_time_microseconds(environment_.clock->GetWallTime().time_since_epoch() /
                                    std::chrono::microseconds(1));
+  const MonotonicTime now = environment_.clock->GetMonotonicTime();
+  if (heartbeat.has_wall_time_microseconds()) {
+    const WallTime sender_time(std::chrono::microseconds(heartbeat.wall_time_microseconds()));
+    peer_clocks_.AddReading(sender.node_id, {sender_time, now});
+  }
+  if (const std::optional<WallTime> peer_time = peer_clocks_.GetMedianTime(now)) {
+    reply.set_peer_wall_time_microseconds(peer_time->time_since_epoch() /
+                                          std::chrono::microseconds(1));
+  }
   if (master_) master_->HandleHeartbeat(sender, heartbeat, reply);
   master::SendMessage(*transport_, sender.node_id, message);
 }

@@ -12,6 +12,7 @@
 #include "master/master.h"
 #include "membership/map_distributor.h"
 #include "membership/master_link.h"
+#include "membership/peer_clocks.h"
 #include "rpc/transport.h"
 
 namespace twinleaf::membership {
@@ -62,6 +63,7 @@ class MasterHost {
   MapDistributor* distributor_;
   const MasterLink* link_;
   const topology::Node* description_;
+  PeerClocks peer_clocks_{description_->id()};
   std::unique_ptr<consensus::ReplicatedRegister> register_;
   std::unique_ptr<master::Master> master_;
   // An operator's election is running, or is waiting for the new master's first version.

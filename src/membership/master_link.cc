@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -71,6 +72,7 @@ void MasterLink::HandleHeartbeatReply(NodeId sender_id, const master::HeartbeatR
   if (send_time > boot_time_ && round_trip >= Duration::zero()) {
     clock_monitor_.AddSample(WallTime(microseconds(reply.wall_time_microseconds())),
                              environment_.clock->GetWallTime(), round_trip);
+    UpdateRemoteClock(reply);
     link_monitor_.AddRoundTrip(sender_id, round_trip);
     if (reply.map_version() <= distributor_->map()->version()) confirmation_time_ = send_time;
   }
@@ -79,6 +81,16 @@ void MasterLink::HandleHeartbeatReply(NodeId sender_id, const master::HeartbeatR
     spdlog::warn("the master does not accept this node yet: {}", last_refusal_);
   }
   AdvanceRequests();
+}
+
+void MasterLink::UpdateRemoteClock(const master::HeartbeatReply& reply) {
+  int64_t time = reply.wall_time_microseconds();
+  if (reply.has_peer_wall_time_microseconds()) {
+    time = std::min(time, reply.peer_wall_time_microseconds());
+  } else if (master_id_ == transport_->GetLocalEndpoint().node_id) {
+    return;
+  }
+  remote_clock_ = {WallTime(microseconds(time)), environment_.clock->GetMonotonicTime()};
 }
 
 void MasterLink::HandleChangeReply(NodeId sender_id, const master::ChangeReply& reply) {
@@ -146,6 +158,8 @@ void MasterLink::SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartb
   *message.mutable_heartbeat() = heartbeat;
   message.mutable_heartbeat()->set_send_time_microseconds(
       environment_.clock->GetMonotonicTime().time_since_epoch() / microseconds(1));
+  message.mutable_heartbeat()->set_wall_time_microseconds(
+      environment_.clock->GetWallTime().time_since_epoch() / microseconds(1));
   master::SendMessage(*transport_, node_id, message);
 }
 

@@ -14,6 +14,7 @@
 #include "membership/clock_monitor.h"
 #include "membership/link_monitor.h"
 #include "membership/map_distributor.h"
+#include "membership/peer_clocks.h"
 #include "rpc/transport.h"
 
 namespace twinleaf::membership {
@@ -50,6 +51,8 @@ class MasterLink {
 
   // As ControlClient::GetConfirmationTime().
   MonotonicTime confirmation_time() const { return confirmation_time_; }
+  // The time that the master last reported, unless no clock but this node's has contributed to it.
+  const std::optional<RemoteClockReading>& remote_clock() const { return remote_clock_; }
   const ClockMonitor& clock_monitor() const { return clock_monitor_; }
   const LinkMonitor& link_monitor() const { return link_monitor_; }
 
@@ -68,6 +71,7 @@ class MasterLink {
     uint64_t awaited_version = 0;
   };
 
+  void UpdateRemoteClock(const master::HeartbeatReply& reply);
   bool IsMasterExpected() const;
   void SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartbeat);
   void DialJoinAddresses(const master::Heartbeat& heartbeat, bool is_wide);
@@ -94,6 +98,7 @@ class MasterLink {
   std::map<NodeId, int> unanswered_counts_;
   const MonotonicTime boot_time_ = environment_.clock->GetMonotonicTime();
   ClockMonitor clock_monitor_;
+  std::optional<RemoteClockReading> remote_clock_;
   LinkMonitor link_monitor_;
   std::string last_refusal_;
   uint64_t next_request_id_;

@@ -1,5 +1,6 @@
 #include "membership/shard_client.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -29,6 +30,13 @@ absl::AnyInvocable<void(Result)> ShardClient::BindToShard(
 }
 
 void ShardClient::AddMapListener(Task listener) { listeners_.push_back(std::move(listener)); }
+
+std::optional<WallTime> ShardClient::GetConfirmedWallTime() const {
+  const std::lock_guard lock(remote_clock_mutex_);
+  if (!remote_clock_) return std::nullopt;
+  const io::Clock& clock = *environment_.clock;
+  return std::min(clock.GetWallTime(), remote_clock_->GetWallTime(clock.GetMonotonicTime()));
+}
 
 void ShardClient::ReportNewerMap(NodeId node_id, uint64_t version) {
   if (version <= map_->version() || !IsReportDue(map_report_times_, node_id)) return;
@@ -116,6 +124,11 @@ void ShardClient::DeliverMap(topology::ClusterMapPointer map) {
     // A listener may add another.
     for (size_t i = 0; i < listeners_.size(); ++i) listeners_[i]();
   });
+}
+
+void ShardClient::SetRemoteClock(const std::optional<RemoteClockReading>& reading) {
+  const std::lock_guard lock(remote_clock_mutex_);
+  remote_clock_ = reading;
 }
 
 void ShardClient::CollectStatus(absl::AnyInvocable<void(topology::NodeStatus)> callback) {

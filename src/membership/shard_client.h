@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "io/environment.h"
 #include "membership/epoch_poller.h"
@@ -44,6 +45,7 @@ class ShardClient final : public topology::ControlClient {
   void AddMapListener(Task listener) override;
   bool HasMaster() const override { return has_master_.load(std::memory_order_relaxed); }
   MonotonicTime GetConfirmationTime() const override { return confirmation_time_; }
+  std::optional<WallTime> GetConfirmedWallTime() const override;
   void ReportNewerMap(NodeId node_id, uint64_t version) override;
   void SynchronizeMap(StatusCallback callback) override;
   void FetchMapFromPeers(VersionCallback callback) override;
@@ -61,6 +63,7 @@ class ShardClient final : public topology::ControlClient {
   void DeliverMap(topology::ClusterMapPointer map);
   void SetHasMaster(bool has_master) { has_master_.store(has_master, std::memory_order_relaxed); }
   void SetConfirmationTime(MonotonicTime time) { confirmation_time_ = time; }
+  void SetRemoteClock(const std::optional<RemoteClockReading>& reading);
 
   // Runs `callback` on the control loop with the copies that the shard reports.
   void CollectStatus(absl::AnyInvocable<void(topology::NodeStatus)> callback);
@@ -93,6 +96,8 @@ class ShardClient final : public topology::ControlClient {
   std::atomic<bool> has_master_ = false;
   std::atomic<MonotonicTime> confirmation_time_ = MonotonicTime::min();
   std::atomic<uint64_t> progress_count_ = 0;
+  mutable std::mutex remote_clock_mutex_;
+  std::optional<RemoteClockReading> remote_clock_;
   std::mutex progress_mutex_;
   topology::ShardProgress progress_;
   // Used by the control loop.

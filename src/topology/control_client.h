@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -51,6 +52,11 @@ class ControlClient {
   // Returns the latest time at which this node is known to have had all of a master's versions.
   // Unlike HasMaster(), it shows a pause of this node.
   virtual MonotonicTime GetConfirmationTime() const { return MonotonicTime::max(); }
+
+  // Returns a time that this node's wall clock and that of at least one other node have reached, or
+  // nothing until a master has answered this boot. A deletion by age takes its cutoff from here,
+  // so that one wrong clock can only delay it. Never waits, and continues without a master.
+  virtual std::optional<WallTime> GetConfirmedWallTime() const { return std::nullopt; }
 
   // Reports that `node_id` knows `version`. The node fetches it if it is newer than its own.
   virtual void ReportNewerMap(NodeId node_id, uint64_t version) = 0;

@@ -88,7 +88,9 @@ Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
   access::DataClient& client = *resources.data_client;
   expression::EvaluationContext evaluation;
   evaluation.strict = true;
-  evaluation.statement_time = resources.environment.clock->GetWallTime();
+  const std::optional<WallTime> now = resources.control_client->GetConfirmedWallTime();
+  if (!now) return MakeError(errors::kRetryable, "No other node has confirmed the wall time yet");
+  evaluation.statement_time = *now;
   TL_ASSIGN_OR_RETURN(const execution::ColumnFilter filter,
                       MakeExpirationFilter(*table, *column, evaluation));
   TL_ASSIGN_OR_RETURN(const execution::ScannedKeys scanned,

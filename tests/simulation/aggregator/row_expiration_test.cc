@@ -125,6 +125,20 @@ TEST_F(RowExpirationTest, RowsExpireAfterFailovers) {
   EXPECT_EQ(ListIds("events"), "1");
 }
 
+TEST_F(RowExpirationTest, AClockThatIsAheadDeletesNoLiveRow) {
+  CreateEvents();
+  for (int id = 1; id <= 12; ++id) {
+    Execute(fmt::format("INSERT INTO events VALUES ({}, NOW())", id));
+  }
+  // The master and a leaf share a clock if they are on one machine.
+  for (simulation::SimulatedNode* node : {&cluster_->GetLeaf(0), &cluster_->GetMaster()}) {
+    node->host().ShiftWallClock(72h);
+    Execute("INSERT INTO events VALUES (13, '1999-01-01')");
+    WaitForPass();
+    EXPECT_EQ(Query("SELECT COUNT(*), MAX(id) FROM events"), "12,12");
+  }
+}
+
 TEST_F(RowExpirationTest, TheOptionFollowsItsColumn) {
   CreateEvents();
   Execute("ALTER TABLE events CHANGE time created TIMESTAMP NULL FIRST");

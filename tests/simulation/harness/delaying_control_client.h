@@ -50,6 +50,9 @@ class DelayingControlClient final : public topology::ControlClient {
   void ReportUnresponsiveNode(NodeId node_id) override { client_->ReportUnresponsiveNode(node_id); }
   bool HasMaster() const override { return client_->HasMaster(); }
   MonotonicTime GetConfirmationTime() const override { return client_->GetConfirmationTime(); }
+  std::optional<WallTime> GetConfirmedWallTime() const override {
+    return client_->GetConfirmedWallTime();
+  }
   void ReportShardProgress(const topology::ShardProgress& progress) override {
     client_->ReportShardProgress(progress);
   }
