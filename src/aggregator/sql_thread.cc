@@ -48,9 +48,14 @@ SqlThread::Confirmation SqlThread::FetchNewestMap() {
   if (io::AwaitCallback<Status>([&](auto callback) { control().SynchronizeMap(callback); }).ok()) {
     return Confirmation::kMaster;
   }
-  const auto majority_version =
-      io::AwaitCallback<uint64_t>([&](auto callback) { control().FetchMapFromPeers(callback); });
-  return majority_version == 0 ? Confirmation::kNone : Confirmation::kMajority;
+  return SynchronizeMapWithVoters().ok() ? Confirmation::kMajority : Confirmation::kNone;
+}
+
+// The maps of a majority would not suffice: a voter that restarts can lack the map of a version
+// that it has accepted, and that a client knows to be in effect.
+Status SqlThread::SynchronizeMapWithVoters() {
+  return io::AwaitCallback<Status>(
+      [&](auto callback) { control().SynchronizeMapWithVoters(callback); });
 }
 
 StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
@@ -64,8 +69,7 @@ StatusOr<bool> SqlThread::ConfirmMetadata(uint64_t known_version) {
   if (StatusOr<bool> has_changed = SynchronizeMetadata(known_version); has_changed.ok()) {
     return has_changed;
   }
-  TL_RETURN_IF_ERROR(io::AwaitCallback<Status>(
-      [&](auto callback) { control().SynchronizeMapWithVoters(callback); }));
+  TL_RETURN_IF_ERROR(SynchronizeMapWithVoters());
   return GetMetadata()->version() > known_version;
 }
 
@@ -79,10 +83,8 @@ Status SqlThread::ConfirmAccounts() {
       cluster_contact_expiry_time_ > start_time) {
     return OkStatus();
   }
-  const auto majority_version =
-      io::AwaitCallback<uint64_t>([&](auto callback) { control().FetchMapFromPeers(callback); });
   // The poll does not wait for the master.
-  if (majority_version == 0 &&
+  if (!SynchronizeMapWithVoters().ok() &&
       !(control().HasMaster() && FetchNewestMap() != Confirmation::kNone) &&
       !FetchMapFromLeaves()) {
     return MakeError(errors::kRetryable,

@@ -104,6 +104,7 @@ class SqlThread {
   // Asks all nodes. Returns whether a partition is served, and the newest of their maps has
   // arrived.
   bool FetchMapFromLeaves();
+  Status SynchronizeMapWithVoters();
 
   ServerState* server_;
   SqlThreadResources resources_;

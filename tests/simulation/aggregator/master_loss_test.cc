@@ -38,6 +38,31 @@ TEST_F(MasterLossTest, ReferenceTableIsReadFromTheHealthyPair) {
   }
 }
 
+// The voters have accepted the change, but lose power before they save a map that has it.
+TEST_F(MasterLossTest, DroppedAccountCannotLogInAfterAPowerLoss) {
+  StartSqlCluster({.aggregator_count = 2, .leaf_count = 4});
+  simulation::SimulatedNode& master = cluster_->GetAggregator(0);
+  simulation::SimulatedNode& other = cluster_->GetAggregator(1);
+  ASSERT_EQ(&master, &cluster_->GetMaster());
+  client_ = Connect(0);
+  Execute("SET GLOBAL auto_master_election = OFF");
+  Execute("CREATE USER former IDENTIFIED BY 'password'");
+  cluster_->RunFor(3s);
+  other.LosePower();
+  cluster_->RunFor(5s);
+  Execute("DROP USER former");
+  for (simulation::SimulatedNode& node : cluster_->nodes()) {
+    if (&node != &other) node.LosePower();
+  }
+  for (simulation::SimulatedNode& node : cluster_->nodes()) {
+    if (&node != &master) cluster_->StartNode(node);
+  }
+  cluster_->RunFor(5s);
+  TestClient former(&cluster_->simulator(), cluster_->client_environment(),
+                    other.GetMysqlAddress());
+  EXPECT_THAT(former.LogIn("former", "password"), ::testing::ContainsRegex("^ERROR (1045|1213)"));
+}
+
 TEST_F(MasterLossTest, JobThatWaitsForATransactionOutlastsManyMasters) {
   StartSqlCluster({.aggregator_count = 8});
   Execute("CREATE TABLE t (id INT PRIMARY KEY, value INT)");
