@@ -112,7 +112,10 @@ StatusOr<S3Response> S3Client::SendOnce(CURL* handle, const S3Request& request,
   if (!request.byte_range.empty()) {
     curl_easy_setopt(handle, CURLOPT_RANGE, request.byte_range.c_str());
   }
-  if (!options_.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
+  if (!options_.ca_file.empty()) {
+    curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Its default has the system's authorities.
+  }
   const std::string url =
       fmt::format("{}/{}{}", options_.endpoint, request.path, FormatQuery(handle, request.query));
   S3Response response;

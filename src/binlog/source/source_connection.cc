@@ -1,8 +1,12 @@
 #include "binlog/source/source_connection.h"
 
+#include <errmsg.h>
 #include <mysql.h>
+#include <mysql/plugin_auth.h>
 
 #include <condition_variable>
+#include <cstdlib>
+#include <cstring>
 #include <mutex>
 #include <string_view>
 #include <thread>
@@ -41,6 +45,40 @@ Status GetClientError(MYSQL* client) {
                    "Error {} from the source: {}", mysql_errno(client), mysql_error(client));
 }
 
+// Without certificate verification, the client library logs in although the source offers no TLS.
+// So a connection that requires TLS starts without its password, and with this plugin, which
+// supplies the password once TLS is established. The source then switches to the account's plugin.
+constexpr const char* kTlsPluginName = "twinleaf_require_tls";
+constexpr const char* kPasswordKey = "password";
+
+int StartTls(MYSQL_PLUGIN_VIO* stream, MYSQL* client) {
+  if ((client->server_capabilities & CLIENT_SSL) == 0) return CR_SSL_CONNECTION_ERROR;
+  if (stream->write_packet(stream, nullptr, 0) != 0) return CR_ERROR;
+  if (mysql_get_ssl_cipher(client) == nullptr) return CR_SSL_CONNECTION_ERROR;
+  const char* password = nullptr;
+  mysql_get_optionv(client, MARIADB_OPT_USERDATA, const_cast<char*>(kPasswordKey), &password);
+  std::free(std::exchange(client->passwd, strdup(password)));  // The library frees it.
+  return CR_OK;
+}
+
+void RequireTls(const std::string& password, MYSQL* client) {
+  // As in mysql/client_plugin.h, which includes a header that the library does not install.
+  constexpr int kAuthenticationType = 2;
+  constexpr unsigned kInterfaceVersion = 0x0100;
+  static struct {
+    st_mysql_client_plugin header;
+    int (*authenticate_user)(MYSQL_PLUGIN_VIO*, MYSQL*);
+  } plugin = {
+      {.type = kAuthenticationType, .interface_version = kInterfaceVersion, .name = kTlsPluginName},
+      StartTls};
+  static std::once_flag registration;
+  std::call_once(registration, mysql_client_register_plugin, client, &plugin.header);
+  const my_bool is_enabled = 1;
+  mysql_options(client, MYSQL_OPT_SSL_ENFORCE, &is_enabled);
+  mysql_options(client, MYSQL_DEFAULT_AUTH, kTlsPluginName);
+  mysql_optionsv(client, MARIADB_OPT_USERDATA, kPasswordKey, password.c_str());
+}
+
 Status Connect(const SourceOptions& options, MYSQL* client) {
   const unsigned protocol = MYSQL_PROTOCOL_TCP;
   const unsigned allows_local_files = 0;
@@ -52,18 +90,21 @@ Status Connect(const SourceOptions& options, MYSQL* client) {
     mysql_options(client, option, &kTimeoutSeconds);
   }
   const bool requires_tls = options.requires_tls || !options.certificate_authority.empty();
-  if (requires_tls) mysql_options(client, MYSQL_OPT_SSL_ENFORCE, &is_enabled);
+  if (requires_tls) RequireTls(options.password, client);
   if (!options.certificate_authority.empty()) {
     mysql_options(client, MYSQL_OPT_SSL_CA, options.certificate_authority.c_str());
     mysql_options(client, MYSQL_OPT_SSL_VERIFY_SERVER_CERT, &is_enabled);
   }
-  if (mysql_real_connect(client, options.host.c_str(), options.user.c_str(),
-                         options.password.c_str(), nullptr, options.port, nullptr, 0) == nullptr) {
-    return GetClientError(client);
-  }
-  if (requires_tls && mysql_get_ssl_cipher(client) == nullptr) {
+  const char* password = requires_tls ? "" : options.password.c_str();
+  const bool is_connected = mysql_real_connect(client, options.host.c_str(), options.user.c_str(),
+                                               password, nullptr, options.port, nullptr, 0);
+  const bool lacks_tls = is_connected ? mysql_get_ssl_cipher(client) == nullptr
+                                      : client->server_capabilities != 0 &&
+                                            (client->server_capabilities & CLIENT_SSL) == 0;
+  if (requires_tls && lacks_tls) {
     return MakeError(errors::kRetryable, "SOURCE_SSL is 1, but the source does not offer TLS");
   }
+  if (!is_connected) return GetClientError(client);
   return mysql_query(client, kSessionSettings) == 0 ? OkStatus() : GetClientError(client);
 }
 
