@@ -11,6 +11,7 @@
 #include "execution/views/view_merge.h"
 #include "introspection/virtual_table.h"
 #include "planner/views/view_binding.h"
+#include "topology/cluster_event.h"
 #include "topology/failure_domains.h"
 #include "topology/placement.h"
 
@@ -149,9 +150,11 @@ void GeneratePartitions(MetadataSource& source, RowWriter& writer) {
 
 void GenerateEvents(MetadataSource& source, RowWriter& writer) {
   const topology::ClusterMapPointer map = source.GetMap();
+  const bool can_read_all_tables = source.session().IsReadable("*", "*");
   for (const topology::ClusterEvent& event : map->state().events()) {
     writer.AddRow({FormatUtcTime(event.time_microseconds()), event.map_version(), event.kind(),
-                   event.node_name(), event.detail()});
+                   event.node_name(),
+                   can_read_all_tables ? event.detail() : topology::GetPublicDetail(event)});
   }
 }
 

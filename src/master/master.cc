@@ -382,7 +382,7 @@ std::set<NodeId> Master::UpdateVoters(MapEditor& editor, const std::set<NodeId>&
 void Master::HandleCommit() {
   for (const topology::ClusterEvent& event : state_.events()) {
     if (event.map_version() != state_.version()) continue;
-    spdlog::info("cluster event: version={} kind={} node={} detail=\"{}\"", event.map_version(),
+    spdlog::info("cluster event: version={} kind={} node={} detail={:?}", event.map_version(),
                  event.kind(), event.node_name(), event.detail());
   }
   is_proposing_ = false;

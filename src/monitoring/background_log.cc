@@ -1,5 +1,6 @@
 #include "monitoring/background_log.h"
 
+#include <absl/strings/str_replace.h>
 #include <spdlog/details/log_msg_buffer.h>
 #include <spdlog/sinks/sink.h>
 #include <spdlog/spdlog.h>
@@ -54,7 +55,12 @@ class BackgroundSink final : public spdlog::sinks::sink {
   }
 
   void WriteMessage(const log_msg& message) {
-    target_->log(message);
+    // Names and error messages must not start a line of their own. A crash report is kept.
+    const std::string text = absl::StrReplaceAll({message.payload.data(), message.payload.size()},
+                                                 {{"\n", "\\n"}, {"\r", "\\r"}});
+    log_msg line = message;
+    if (message.level != spdlog::level::critical) line.payload = text;
+    target_->log(line);
     backlog_size_ -= GetSize(message);
     if (backlog_size_ == 0 && dropped_count_ > 0) {
       spdlog::warn("the log's output was blocked, and {} messages were dropped",

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "topology/cluster_event.h"
 #include "topology/failure_domains.h"
 
 namespace twinleaf::monitoring {
@@ -86,7 +87,7 @@ json DescribeEvents(const topology::ClusterState& state) {
     events.push_back({{"time_microseconds", event.time_microseconds()},
                       {"kind", event.kind()},
                       {"node", event.node_name()},
-                      {"detail", event.detail()}});
+                      {"detail", topology::GetPublicDetail(event)}});
   }
   return events;
 }

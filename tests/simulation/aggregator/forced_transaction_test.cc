@@ -559,6 +559,8 @@ TEST_F(ForcedTransactionTest, ReportNamesEachTableAndTheIntervalDurably) {
                    GetCoordinator().GetMysqlAddress());
   ASSERT_EQ(clerk.LogIn("clerk", "secret"), "OK");
   EXPECT_EQ(clerk.Query(query), "1,lost_writes,u,YES");
+  EXPECT_THAT(Connect(0)->Query("SHOW CLUSTER EVENTS"), HasSubstr("shop.t"));
+  EXPECT_THAT(clerk.Query("SHOW CLUSTER EVENTS"), ::testing::Not(HasSubstr("shop.t")));
 }
 
 TEST_F(ForcedTransactionTest, TablesWhoseMovesHaveNoRecordsAreReported) {
