@@ -44,6 +44,14 @@ std::string HideFromMysql(std::string_view clause) {
   return fmt::format("/*!{} {} */", sql::kTwinleafCommentVersion, clause);
 }
 
+// Returns a column name for the clause of HideFromMysql(). MySQL ignores quotes while it skips a
+// comment, so a name with a comment delimiter becomes a hexadecimal literal.
+std::string QuoteInComment(const std::string& name) {
+  const bool has_delimiter =
+      name.find("*/") != std::string::npos || name.find("/*") != std::string::npos;
+  return has_delimiter ? "0x" + FormatHex(name) : QuoteIdentifier(name);
+}
+
 bool IsCollationPrinted(const CollationInfo& collation) {
   return !collation.is_default || collation.id == kDefaultCollation;
 }
@@ -262,13 +270,17 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
   text += FormatComment(" COMMENT=", table.comment);
   if (const std::optional<uint32_t> position = table.FindTtlColumn()) {
     const catalog::Column& column = table.columns[*position];
-    text += " " + HideFromMysql(fmt::format("TTL={} + INTERVAL {}", QuoteIdentifier(column.name),
+    text += " " + HideFromMysql(fmt::format("TTL={} + INTERVAL {}", QuoteInComment(column.name),
                                             column.ttl_interval));
   }
   if (table.IsUnsharded()) {
     text += " " + HideFromMysql("UNSHARDED");
   } else if (table.has_explicit_shard_key) {
-    text += " " + HideFromMysql("SHARD KEY " + FormatColumnNames(table, table.shard_key, ","));
+    std::vector<std::string> names(table.shard_key.size());
+    std::ranges::transform(table.shard_key, names.begin(), [&](uint32_t position) {
+      return QuoteInComment(table.columns[position].name);
+    });
+    text += " " + HideFromMysql(fmt::format("SHARD KEY ({})", fmt::join(names, ",")));
   }
   return table.is_reference ? text + " " + HideFromMysql("REFERENCE") : text;
 }

@@ -64,6 +64,9 @@ class SessionSource {
   // The same for the SELECT privilege.
   virtual bool IsReadable(std::string_view database, std::string_view table) const = 0;
 
+  // Returns whether the database `mysql` is listed, without tables, although the catalog lacks it.
+  virtual bool ListsMysqlDatabase() const { return false; }
+
   virtual TimeZone GetTimeZone() const = 0;
   virtual sql::Dialect GetDialect() const = 0;
 

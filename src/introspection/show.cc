@@ -236,7 +236,7 @@ StatusOr<sql::QueryPointer> BuildShowQuery(const sql::ShowStatement& show,
   if (object.database.empty()) object.database = database;
   if (object.database.empty())
     return MakeError(errors::kNoDatabaseSelected, "No database selected");
-  const catalog::Database* found = source.catalog().FindDatabase(object.database);
+  const catalog::Database* found = source.FindDatabase(object.database);
   if (IsInformationSchema(object.database)) {
     found = &GetInformationSchemaDatabase();
     object.database = found->name;

@@ -52,6 +52,11 @@ catalog::TablePointer DefineTable(const VirtualTable& source, TableId id,
   return table;
 }
 
+const catalog::Database& GetMysqlDatabase() {
+  static const catalog::Database database{"mysql", GetInformationSchemaDatabase().collation};
+  return database;
+}
+
 }  // namespace
 
 const catalog::Database& GetInformationSchemaDatabase() {
@@ -71,8 +76,7 @@ catalog::TablePointer FindGrantTable(std::string_view name) {
   const std::span<const VirtualTable> tables = GetGrantTables();
   const auto found = std::ranges::find(tables, name, &VirtualTable::name);
   if (found == tables.end()) return nullptr;
-  return DefineTable(*found, GetAllTables().size() + (found - tables.begin()),
-                     {"mysql", GetInformationSchemaDatabase().collation});
+  return DefineTable(*found, GetAllTables().size() + (found - tables.begin()), GetMysqlDatabase());
 }
 
 const VirtualTable& GetVirtualTable(const catalog::Table& definition) {
@@ -101,11 +105,18 @@ bool MetadataSource::IsListed(std::string_view database, std::string_view table)
     return false;
   }
   return IsInformationSchema(database) ||
+         (database == "mysql" && table.empty() && session_.ListsMysqlDatabase()) ||
          (!ddl::IsInternalName(database) && session_.IsVisible(database, table));
+}
+
+const catalog::Database* MetadataSource::FindDatabase(std::string_view name) const {
+  if (const catalog::Database* database = catalog().FindDatabase(name)) return database;
+  return name == "mysql" && session_.ListsMysqlDatabase() ? &GetMysqlDatabase() : nullptr;
 }
 
 std::vector<const catalog::Database*> MetadataSource::ListDatabases() const {
   std::vector<const catalog::Database*> databases = {&GetInformationSchemaDatabase()};
+  if (FindDatabase("mysql") == &GetMysqlDatabase()) databases.push_back(&GetMysqlDatabase());
   for (const auto& [name, database] : catalog().databases()) databases.push_back(&database);
   std::erase_if(databases, [this](const auto* database) { return !IsListed(database->name); });
   std::ranges::sort(databases, {}, &catalog::Database::name);

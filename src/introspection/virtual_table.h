@@ -42,6 +42,9 @@ class MetadataSource {
   void RestrictTo(sql::TableName object) { scope_ = std::move(object); }
   bool IsListed(std::string_view database, std::string_view table = {}) const;
 
+  // Returns null if `name` is unknown. It does not consider privileges.
+  const catalog::Database* FindDatabase(std::string_view name) const;
+
   // Sorted by name. Databases and tables include information_schema's own.
   std::vector<const catalog::Database*> ListDatabases() const;
   std::vector<const catalog::Table*> ListTables() const;

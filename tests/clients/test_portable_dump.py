@@ -1,8 +1,10 @@
 """A dump keeps its distribution in Twinleaf, and also loads into MySQL."""
 
+import random
+
 import pymysql
 
-from tests.cluster.harness import HOST, query, run_program
+from tests.cluster.harness import HOST, REPOSITORY_DIRECTORY, query, run_program
 
 DEFINITIONS = {
     "r": "CREATE REFERENCE TABLE r (id INT PRIMARY KEY)",
@@ -45,3 +47,59 @@ def test_dump_keeps_a_materialized_view(cluster, connection, database, mysql_por
     assert query(connection, "SELECT * FROM s, v") == [(2, 3, 2, 3)]
     views = "SELECT TABLE_NAME FROM information_schema.MATERIALIZED_VIEWS WHERE TABLE_SCHEMA = %s"
     assert query(connection, views, database) == [("s",), ("v",)]
+
+
+def test_names_stay_names_in_a_dump(cluster, connection, database, mysql_port):
+    # The mysql client removes a backslash before a line feed, also from MySQL's own dumps.
+    fragments = ["*/", "/*", "*", "/", "`", "'", '"', "\\", " \n", "-- ", "#", ";", "é", "語"]
+    generator = random.Random(1)
+    names = ["a*/;CREATE USER intruder;/*", "a/*b", "a*/b"]
+    names += ["".join(generator.choices(fragments, k=6)) + "x" for _ in range(12)]
+    for index, name in enumerate(names):
+        key, time = ("`" + text.replace("`", "``") + "`" for text in (name, name + "2"))
+        query(
+            connection,
+            f"CREATE TABLE t{index} ({key} INT PRIMARY KEY, {time} DATETIME, KEY {key} ({time}),"
+            f" SHARD KEY ({key})) TTL = {time} + INTERVAL 1 DAY",
+        )
+
+    def show_tables():
+        return [query(connection, f"SHOW CREATE TABLE t{index}") for index in range(len(names))]
+
+    definitions = show_tables()
+    options = ["--no-defaults", f"-h{HOST}", "-uroot", "--default-character-set=utf8mb4"]
+    dump = run_program("mysqldump", *options, f"-P{cluster.mysql_ports[0]}", "-B", database)
+    columns = (
+        "SELECT COLUMN_NAME FROM information_schema.COLUMNS"
+        " WHERE TABLE_SCHEMA = %s AND ORDINAL_POSITION = 1"
+    )
+    for port in (cluster.mysql_ports[0], mysql_port):
+        run_program("mysql", *options, f"-P{port}", input=dump)
+        with pymysql.connect(host=HOST, port=port, user="root") as target:
+            assert query(target, "SELECT user FROM mysql.user WHERE user = 'intruder'") == []
+            assert sorted(row[0] for row in query(target, columns, database)) == sorted(names)
+    assert show_tables() == definitions
+
+
+def test_dump_of_all_databases_has_all_rows(start_cluster, mysql_port):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
+    databases = ("billing", "shop")  # They sort before and after `mysql`.
+    with cluster.connect() as connection:
+        for name in databases:
+            query(connection, f"CREATE DATABASE {name}")
+            query(connection, f"CREATE TABLE {name}.t SELECT '{name}' AS name")
+        query(connection, "CREATE USER reader")
+        query(connection, "GRANT SELECT, LOCK TABLES ON shop.* TO reader")
+    program = [REPOSITORY_DIRECTORY / "build/tools/bin/mysqldump", "--no-defaults", f"-h{HOST}"]
+    program += [f"-P{cluster.mysql_ports[0]}", "--all-databases"]
+    assert "('shop')" in run_program(*program, "-ureader", "--no-tablespaces")
+    for options in ([], ["--single-transaction", "--routines", "--events", "--flush-privileges"]):
+        dump = run_program(*program, "-uroot", *options)
+        for port in (cluster.mysql_ports[0], mysql_port):
+            with pymysql.connect(host=HOST, port=port, user="root") as target:
+                for name in databases:
+                    query(target, f"DROP DATABASE IF EXISTS {name}")
+                run_program(
+                    "mysql", "--no-defaults", f"-h{HOST}", "-uroot", f"-P{port}", input=dump
+                )
+                assert query(target, "SELECT * FROM billing.t, shop.t") == [databases]

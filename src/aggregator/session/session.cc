@@ -208,7 +208,8 @@ Status Session::UndoSideEffects() {
 Status Session::UseDatabase(std::string_view name) {
   return RunWithCurrentMetadata([&]() -> Status {
     if (name.empty()) return MakeError(errors::kNoDatabaseSelected, "No database selected");
-    if (!introspection::IsInformationSchema(name)) {
+    if (!introspection::IsInformationSchema(name) &&
+        !(name == "mysql" && settings().lists_mysql_database)) {
       if (!IsVisible(*account_, name)) return CheckPrivileges(*account_, privilege::kSelect, name);
       if (metadata_->catalog->FindDatabase(name) == nullptr) {
         return MakeError(errors::kUnknownDatabase, "Unknown database '{}'", name);

@@ -86,6 +86,11 @@ Status SetIsolation(Value* value, SessionSettings* settings) {
   return OkStatus();
 }
 
+Status ListMysqlDatabase(Value* /*value*/, SessionSettings* settings) {
+  settings->lists_mysql_database = true;
+  return OkStatus();
+}
+
 Status SetTimeZone(Value* value, SessionSettings* settings) {
   TL_ASSIGN_OR_RETURN(settings->time_zone, TimeZone::Find(value->GetString()));
   return OkStatus();
@@ -247,13 +252,14 @@ constexpr VariableDefinition kVariables[] = {
     {"have_ssl", kString, "DISABLED"},
     {"hostname", kString, ""},
     {"identity", kInteger, "0"},
-    {"information_schema_stats_expiry", kInteger, "0", AcceptValue},
+    {"information_schema_stats_expiry", kInteger, "0", ListMysqlDatabase},
     {"init_connect", kString, ""},
     {"innodb_default_row_format", kString, "dynamic"},
     {"innodb_file_per_table", kBoolean, "1"},
     {"innodb_lock_wait_timeout", kInteger, "50",
      SetTimeout<&SessionSettings::lock_wait_timeout_seconds>},
     {"innodb_read_only", kBoolean, "0"},
+    {"innodb_stats_auto_recalc", kBoolean, "1", AcceptValue},
     {"innodb_strict_mode", kBoolean, "1", AcceptValue},
     {"insert_id", kInteger, "0", AcceptValue, kOnlyDefault},
     {"interactive_timeout", kInteger, "28800", AcceptValue},

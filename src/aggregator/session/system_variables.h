@@ -51,6 +51,9 @@ struct SessionSettings {
   bool checks_foreign_keys = true;
   bool refuses_unrestricted_writes = false;
   bool records_notes = true;
+  // mysqldump --all-databases dumps nothing unless SHOW DATABASES lists `mysql`. Its assignment to
+  // information_schema_stats_expiry sets this, because a proxy can hide the program's name.
+  bool lists_mysql_database = false;
   bool logs_slow_queries = false;  // Only the global value counts.
   Duration long_query_time = std::chrono::seconds(10);
   WallTime timestamp;  // Replaces the time of each statement unless it is zero.

@@ -39,6 +39,7 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   StatusOr<std::vector<Row>> ListPrivilegeRows(const catalog::Table& table) override;
   bool IsVisible(std::string_view database, std::string_view table) const override;
   bool IsReadable(std::string_view database, std::string_view table) const override;
+  bool ListsMysqlDatabase() const override { return session_->settings().lists_mysql_database; }
   TimeZone GetTimeZone() const override { return session_->settings().time_zone; }
   sql::Dialect GetDialect() const override { return session_->settings().dialect; }
   StatusOr<uint64_t> ReadAutoIncrementValue(const catalog::Table& table) override;

@@ -207,8 +207,14 @@ bool AcceptCharacterSetOption(TokenStream& tokens, CharacterSetOptions& options)
   return true;
 }
 
+// SHOW CREATE TABLE writes a name as a hexadecimal literal if it would end the clause's comment.
+std::string ReadNameInComment(TokenStream& tokens) {
+  return tokens.Peek().kind == TokenKind::kHexadecimal ? tokens.ReadString()
+                                                       : tokens.ReadIdentifier();
+}
+
 TtlOption ReadTtlOption(TokenStream& tokens) {
-  TtlOption ttl{tokens.ReadIdentifier()};
+  TtlOption ttl{ReadNameInComment(tokens)};
   tokens.Expect("+ INTERVAL");
   const uint64_t count = tokens.ReadInteger();
   for (const char* unit : {"SECOND", "MINUTE", "HOUR", "DAY", "WEEK", "MONTH", "QUARTER", "YEAR"}) {
@@ -259,7 +265,7 @@ CharacterSetOptions ReadDatabaseOptions(TokenStream& tokens) {
 // Starts after TABLE.
 bool AcceptShardKey(TokenStream& tokens, CreateTable& create) {
   if (!create.shard_key.empty() || !tokens.Accept("SHARD KEY")) return false;
-  create.shard_key = ReadParenthesizedList(tokens, ReadIdentifier);
+  create.shard_key = ReadParenthesizedList(tokens, ReadNameInComment);
   return true;
 }
 
@@ -355,6 +361,9 @@ CreateView ReadView(TokenStream& tokens, CreateView create) {
   AcceptAlgorithmOption(tokens);
   if (tokens.Accept("DEFINER =")) {
     UserName definer = ReadUserName(tokens);
+    if (definer.name.empty() && !definer.is_current_user) {
+      tokens.FailUnsupported("anonymous accounts");
+    }
     create.definer_name = std::move(definer.name);
     create.definer_host = std::move(definer.host);
   }
