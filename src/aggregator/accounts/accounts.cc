@@ -226,6 +226,13 @@ std::string FormatRoles(const RoleSet& roles) {
   return text.empty() ? "NONE" : text;
 }
 
+Status CheckAdminOption(const Account& account, RoleSet roles) {
+  for (const Account::Role& role : account.roles()) {
+    if (role.has_admin_option()) roles.erase({role.name(), role.host()});
+  }
+  return roles.empty() ? OkStatus() : CheckPrivileges(account, privilege::kSuper);
+}
+
 RoleSet ListGrantedRoles(const Account& account) {
   return ListRoles(account, [](const Account::Role&) { return true; });
 }
@@ -302,6 +309,11 @@ StatusOr<AccountDirectory> AccountDirectory::Decode(const topology::CatalogState
 const Account* AccountDirectory::Find(std::string_view name, std::string_view host) const {
   const auto found = accounts_.find(MakeAccountKey(name, host));
   return found == accounts_.end() ? nullptr : &found->second;
+}
+
+const Account* AccountDirectory::FindDefiner(std::string_view name, std::string_view host) const {
+  if (const Account* account = Find(name, host)) return account;
+  return FindForLogin(name, host == "localhost" ? "127.0.0.1" : host);
 }
 
 RoleSet AccountDirectory::ExpandRoles(RoleSet roles) const {

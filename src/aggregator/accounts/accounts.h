@@ -103,6 +103,8 @@ using RoleSet = std::set<AccountName>;
 // CURRENT_USER stands for `current`.
 RoleSet ResolveAccountNames(std::span<const sql::UserName> names, const Account& current);
 std::string FormatRoles(const RoleSet& roles);
+// Fails unless `account` may grant or revoke all of `roles`.
+Status CheckAdminOption(const Account& account, RoleSet roles);
 // These four consider only the roles that were granted to `account` itself.
 RoleSet ListGrantedRoles(const Account& account);
 RoleSet ListDefaultRoles(const Account& account);
@@ -125,6 +127,10 @@ class AccountDirectory {
 
   // Returns the most specific account that admits `name` from the IP address `client_host`.
   const Account* FindForLogin(std::string_view name, std::string_view client_host) const;
+
+  // Returns the account that DEFINER = `name`@`host` denotes, or null. As in MySQL, `host` can also
+  // match the host pattern of an account.
+  const Account* FindDefiner(std::string_view name, std::string_view host) const;
 
   // Returns those of `roles` that exist, and all that are granted to them, at any depth.
   RoleSet ExpandRoles(RoleSet roles) const;

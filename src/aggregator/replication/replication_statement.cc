@@ -187,6 +187,8 @@ Status ShowReplicaStatus(const ReplicationStatement& statement, const Request& r
 Status ExecuteStatement(const ReplicationStatement& statement, const Request& request) {
   using enum ReplicationStatement::Kind;
   Session& session = request.session;
+  // The text can hold a password.
+  if (statement.kind == kChangeSource) session.set_statement_text("CHANGE REPLICATION SOURCE");
   const bool is_show = statement.kind <= kShowReplicaStatus;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&] {
     Status status = CheckPrivileges(session.account(), privilege::kSuper);

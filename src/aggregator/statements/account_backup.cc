@@ -32,6 +32,8 @@ Status ImportAccounts(const std::map<std::string, std::string>& entries, Session
             notes.push_back(MakeError({3163, "HY000"}, "Authorization ID '{}'@'{}' already exists.",
                                       account.name(), account.host()));
           } else {
+            // The sessions of a dropped account recognize it by its id.
+            account.set_id((*session.thread().environment().random)());
             editor.PutEntry(key, catalog::SerializeEntry(account));
           }
         }

@@ -106,6 +106,7 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
 
 Status Authorize(const sql::AccountStatement& statement, const std::vector<Target>& targets,
                  const Account::Grant& grant, const Account& actor) {
+  TL_RETURN_IF_ERROR(CheckAdminOption(actor, ResolveAccountNames(statement.default_roles, actor)));
   if (!grant.database().empty()) {
     TL_RETURN_IF_ERROR(CheckGrantOption(actor, grant));
     if (std::ranges::none_of(statement.accounts,

@@ -32,11 +32,7 @@ Status Authorize(Kind kind, const RoleSet& roles, const RoleSet& targets, const 
     const bool is_own_account = targets == RoleSet{{actor.name(), actor.host()}};
     return is_own_account ? OkStatus() : CheckPrivileges(actor, privilege::kCreateUser);
   }
-  RoleSet forbidden_roles = roles;
-  for (const Account::Role& role : actor.roles()) {
-    if (role.has_admin_option()) forbidden_roles.erase({role.name(), role.host()});
-  }
-  return forbidden_roles.empty() ? OkStatus() : CheckPrivileges(actor, privilege::kSuper);
+  return CheckAdminOption(actor, roles);
 }
 
 Status GrantRole(const AccountName& name, bool with_admin_option, const AccountDirectory& directory,

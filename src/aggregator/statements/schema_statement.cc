@@ -122,25 +122,38 @@ const Account* FindDefiner(const sql::TableName& name, const Session& session) {
                          : session.metadata().accounts.Find(view->creator_name, view->creator_host);
 }
 
-// A dump can name an account of another server, so an unknown DEFINER is no error.
-const Account& ChooseDefiner(const sql::DdlStatement& statement, Session& session) {
+AccountName GetName(const Account& account) { return {account.name(), account.host()}; }
+
+AccountName ChooseDefiner(const sql::DdlStatement& statement, Session& session) {
   const auto* view = std::get_if<sql::CreateView>(&statement.command);
   const bool keeps_definer = view != nullptr && view->must_exist && view->definer_name.empty() &&
                              view->definer_host.empty();
-  if (keeps_definer) session.SynchronizeMetadata();
-  if (view == nullptr || !CheckPrivileges(session.account(), privilege::kSuper).ok())
-    return session.account();
+  if (view == nullptr || (!keeps_definer && view->definer_name.empty()))
+    return GetName(session.account());
+  session.SynchronizeMetadata();
+  if (!CheckPrivileges(session.account(), privilege::kSuper).ok())
+    return GetName(session.account());
+  if (keeps_definer) {
+    const Account* definer = FindDefiner(view->view, session);
+    return GetName(definer == nullptr ? session.account() : *definer);
+  }
   const Account* definer =
-      keeps_definer ? FindDefiner(view->view, session)
-                    : session.metadata().accounts.Find(view->definer_name, view->definer_host);
-  return definer == nullptr ? session.account() : *definer;
+      session.metadata().accounts.FindDefiner(view->definer_name, view->definer_host);
+  if (definer != nullptr) return GetName(*definer);
+  // A dump has no accounts, so its definers may be created later. The view waits for that.
+  session.evaluation().warnings.Add(
+      MakeError(errors::kUnknownDefiner,
+                "The user specified as a definer ('{}'@'{}') does not exist", view->definer_name,
+                view->definer_host),
+      Warning::Level::kNote);
+  return {view->definer_name, view->definer_host};
 }
 
-const Account& ChooseDefiner(const sql::BackupStatement& /*statement*/, const Session& session) {
-  return session.account();
+AccountName ChooseDefiner(const sql::BackupStatement& /*statement*/, const Session& session) {
+  return GetName(session.account());
 }
 
-ddl::SessionContext MakeSessionContext(Session& session, const Account& definer) {
+ddl::SessionContext MakeSessionContext(Session& session, const AccountName& definer) {
   const SessionSettings& settings = session.settings();
   return {.database = std::string(session.GetDatabase()),
           .foreign_key_checks = settings.checks_foreign_keys,
@@ -152,8 +165,8 @@ ddl::SessionContext MakeSessionContext(Session& session, const Account& definer)
           .plan_settings = settings.plan,
           .find_virtual_table = introspection::FindVirtualTable,
           .visibility = &session,
-          .account_name = definer.name(),
-          .account_host = definer.host(),
+          .account_name = definer.user,
+          .account_host = definer.host,
           .check_select_privilege =
               [&session](const sql::TableName& table) {
                 return CheckPrivileges(session.account(), privilege::kSelect, table.database,
@@ -230,7 +243,7 @@ Status RunSchemaChange(const Statement& statement, const Request& request) {
 }  // namespace
 
 ddl::SessionContext MakeSessionContext(Session& session) {
-  return MakeSessionContext(session, session.account());
+  return MakeSessionContext(session, GetName(session.account()));
 }
 
 Status CreateFilledTable(const sql::CreateTable& create, const sql::TableName& final_name,

@@ -267,11 +267,14 @@ Status StatementPlanner::PlanModify(const LogicalQuery& query, plan::Modify modi
     required.insert(target.row.begin(), target.row.end());
     for (const plan::Assignment& item : target.assignments) CollectSlots(item.value, &read_slots);
   }
-  modify.has_joins = query.from.sources.size() > 1 || !logical_.subqueries.empty();
-  if (!modify.has_joins && read_slots.empty()) {
-    // A statement that reads no column needs no SELECT privilege.
-    std::erase_if(result_.table_uses,
-                  [](const TableUse& use) { return use.operation == TableOperation::kSelect; });
+  // An outer join is one source, and a merged derived table without FROM is none.
+  modify.has_joins = query.from.sources.size() != 1 ||
+                     query.from.sources[0]->kind != Source::Kind::kTable ||
+                     !logical_.subqueries.empty();
+  if (!modify.has_joins && read_slots.empty() && result_.source_table_ids.size() == 1) {
+    // A statement that reads no column of its only table needs no SELECT privilege on it.
+    const catalog::Table& table = *modify.targets[0].table;
+    std::erase(result_.table_uses, TableUse{table.database, table.name, TableOperation::kSelect});
   }
   logical_.default_lock = plan::RowLock{access::LockMode::kShared};
   TL_ASSIGN_OR_RETURN(modify.source, planner_.PlanRoot(query));
