@@ -124,8 +124,8 @@ class HeavyClients:
                 connection, f"SELECT {value} v FROM {pairs} ORDER BY v LIMIT 9000000, 1", 9_000_000
             )
 
-        # The clients can share one aggregator thread, so their time depends on the machine. One that
-        # gets less than half of its share of the thread counts as starved.
+        # The clients can share one aggregator thread, so their time depends on the machine. One
+        # that gets less than half of its share of the thread counts as starved.
         start_time = time.monotonic()
         self._run_clients(1, lambda connection, _: self._run(connection, count_sql, 10_000_000))
         shared_seconds = client_count * (time.monotonic() - start_time)
