@@ -13,6 +13,18 @@ namespace {
 constexpr size_t kRecordOverhead = 64;
 constexpr storage::FrameNumber kFrameIndexInterval = 256;
 
+// Returns false if the rows prove that they do not have the result of `mutation`.
+bool MayBeReflected(const storage::Mutation& mutation, PartitionId id, storage::RowStore& store) {
+  using Kind = storage::Mutation::Kind;
+  // Only a checkpoint saves metadata, together with its position.
+  if (storage::IsMetadataKey(mutation.key) && mutation.kind != Kind::kMoveToRow) return false;
+  if (mutation.kind != Kind::kPut && mutation.kind != Kind::kDelete) return true;
+  std::string value;
+  const StatusOr<bool> exists = store.Get(id, mutation.key, storage::ReadMode::kBlocking, &value);
+  if (!exists.ok()) return true;
+  return mutation.kind == Kind::kPut ? *exists && value == mutation.value : !*exists;
+}
+
 }  // namespace
 
 PartitionLog::PartitionLog(PartitionId id, storage::RowStore* store, LogPosition applied)
@@ -33,6 +45,16 @@ Status PartitionLog::Replay(const storage::LogRecord& record, storage::FrameNumb
   AddRecord(record.position, record.batch, frame);
   durable_lsn_ = last_.lsn;
   return Commit(record.committed_lsn, /*observer=*/nullptr);
+}
+
+void PartitionLog::CompareTailWithRows() {
+  for (Lsn lsn = last_.lsn; lsn > committed_.lsn && max_reflected_lsn_ == 0; --lsn) {
+    storage::VisitMutations(GetRecord(lsn).batch, [&](const storage::Mutation& mutation) {
+      if (max_reflected_lsn_ == 0 && MayBeReflected(mutation, id_, *store_)) {
+        max_reflected_lsn_ = lsn;
+      }
+    });
+  }
 }
 
 bool PartitionLog::CanAppend(LogPosition position, std::string_view batch) const {
@@ -111,6 +133,7 @@ Status PartitionLog::Commit(Lsn lsn, PrimaryObserver* observer) {
 void PartitionLog::Reset(LogPosition applied) {
   base_ = committed_ = last_ = applied;
   durable_lsn_ = applied.lsn;
+  max_reflected_lsn_ = 0;
   records_.clear();
   cached_size_ = 0;
   earlier_epoch_ends_.clear();

@@ -37,6 +37,12 @@ class PartitionLog {
   // Adds a record that recovery has read from `frame`.
   Status Replay(const storage::LogRecord& record, storage::FrameNumber frame);
 
+  // Call it after the last Replay(). It reads the rows that the tail writes, and blocks.
+  void CompareTailWithRows();
+  // The rows have no effect of a later record of the tail. A crash can leave such effects, because
+  // the store saves rows before the log shows that their record is committed.
+  Lsn max_reflected_lsn() const { return max_reflected_lsn_; }
+
   // Returns whether a received record is well-formed and can follow the record before it.
   bool CanAppend(LogPosition position, std::string_view batch) const;
 
@@ -108,6 +114,7 @@ class PartitionLog {
   LogPosition committed_;
   Lsn durable_lsn_ = 0;
   LogPosition last_;
+  Lsn max_reflected_lsn_ = 0;
   LogPosition base_;  // That of the last Reset().
   std::deque<Record> records_;
   Lsn cache_start_ = kNoLsn;

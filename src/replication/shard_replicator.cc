@@ -66,7 +66,8 @@ Status ShardReplicator::Open(const std::string& directory) {
   context_.log_writer = log_writer_.get();
   const topology::ClusterState& saved_state = context_.control->GetMap()->state();
   context_.disk_at_boot = {saved_state.version(), !saved_state.term_starts().empty()};
-  for (const auto& [id, copy] : copies_) {
+  for (auto& [id, copy] : copies_) {
+    copy.state.log.CompareTailWithRows();
     context_.disk_at_boot.last_epochs[id] = copy.state.log.last().epoch;
   }
   context_.archive_directory = std::filesystem::path(directory).replace_filename("diverged");

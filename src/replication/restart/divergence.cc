@@ -14,14 +14,23 @@ bool IsAfterMissedRestart(const topology::Copy* copy, LogPosition position) {
          position > LogPosition{point.last_epoch(), point.last_lsn()};
 }
 
-}  // namespace
-
 // After a crash, a copy's rows can reflect records of its tail. That matters only if an epoch has
 // begun without all committed records.
 bool CanTruncateLog(const topology::Partition& partition, LogPosition committed, LogPosition last,
                     Lsn common_lsn) {
   return common_lsn >= committed.lsn &&
          (common_lsn == last.lsn || committed.epoch >= partition.uncompared_epoch());
+}
+
+}  // namespace
+
+bool CanTruncateLocalLog(const ShardContext& context, const PartitionLog& log, Lsn common_lsn) {
+  const topology::Partition& partition = context.GetPartition(log.id());
+  if (CanTruncateLog(partition, log.committed(), log.last(), common_lsn)) return true;
+  // Records that damage has removed from the tail could not be compared with the rows.
+  const topology::Copy* copy = topology::FindCopy(partition, context.local.node_id);
+  return copy != nullptr && !context.log_writer->HasLostRecordsOf(copy->boot_id()) &&
+         common_lsn >= std::max(log.committed().lsn, log.max_reflected_lsn());
 }
 
 Divergence ClassifyDivergence(const topology::Partition& partition, const PartitionLog& primary_log,

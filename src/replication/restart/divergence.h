@@ -5,6 +5,7 @@
 #include <span>
 
 #include "replication/partition_log.h"
+#include "replication/shard_context.h"
 #include "topology/partition.pb.h"
 
 // The rules for a copy with records that its primary lacks.
@@ -18,10 +19,9 @@ enum class Divergence {
   kUnexplained  // It has records of its own that may have been acknowledged.
 };
 
-// Returns whether a log with the given positions can be cut after `common_lsn`, because its rows
-// cannot reflect any later record.
-bool CanTruncateLog(const topology::Partition& partition, LogPosition committed, LogPosition last,
-                    Lsn common_lsn);
+// Returns whether the local `log` can be cut after `common_lsn`, because its rows cannot reflect
+// any later record.
+bool CanTruncateLocalLog(const ShardContext& context, const PartitionLog& log, Lsn common_lsn);
 
 // Compares the log of a verified primary with that of `node_id`, whose `epoch_ends` are not empty.
 // `fork_lsn` is the result of FindForkLsn().

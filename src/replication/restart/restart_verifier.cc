@@ -65,8 +65,7 @@ bool RestartVerifier::AdoptTail(const wire::ProbeReply& reply) {
   if (epoch_ends.back() <= log_->last()) return true;
   const Lsn common_lsn = log_->FindCommonLsn(epoch_ends);
   Lsn lsn = reply.committed().lsn();
-  if (common_lsn < lsn ||
-      !CanTruncateLog(GetPartition(), log_->committed(), log_->last(), common_lsn)) {
+  if (common_lsn < lsn || !CanTruncateLocalLog(*context_, *log_, common_lsn)) {
     return false;
   }
   lsn += reply.omitted_record_count();

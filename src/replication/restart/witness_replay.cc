@@ -121,8 +121,7 @@ std::optional<RecordChain> WitnessReplay::FindChain(LogPosition end) const {
   if (end.epoch > GetPartition().epoch()) return std::nullopt;
   RecordChain chain = records_.GetChain(end);
   const Lsn common_lsn = log_->FindCommonLsn(chain.epoch_ends);
-  if (common_lsn + 1 < chain.first_lsn ||
-      !CanTruncateLog(GetPartition(), log_->committed(), log_->last(), common_lsn)) {
+  if (common_lsn + 1 < chain.first_lsn || !CanTruncateLocalLog(*context_, *log_, common_lsn)) {
     return std::nullopt;
   }
   return chain;

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/write_batch.h"
+#include "tests/unit/replication/test_cluster.h"
+
 namespace twinleaf::replication {
 namespace {
 
@@ -22,6 +25,31 @@ TEST(DivergenceTest, RemainsOfADeletedCopyDoNotCatchUpAcrossAnUncomparedRestart)
   // A copy that has stayed in the map still has its whole log.
   partition.mutable_copies(0)->set_boot_id(1);
   EXPECT_EQ(classify(), Divergence::kNone);
+}
+
+TEST(DivergenceTest, TailIsReflectedUnlessTheRowsShowOtherValues) {
+  using Kind = storage::Mutation::Kind;
+  TestCluster cluster({.partition_count = 1});
+  storage::RowStore& store = *cluster.GetLeaf(1)->store;
+  constexpr PartitionId kPartitionId = 7;
+  const auto encode_batch = [](const storage::Mutation& mutation) {
+    std::string batch;
+    storage::AppendMutation(mutation, &batch);
+    return batch;
+  };
+  ASSERT_TRUE(store.Apply(kPartitionId, {1, 1}, encode_batch({Kind::kPut, "a", "1"})).ok());
+  const auto is_reflected = [&](const storage::Mutation& mutation) {
+    PartitionLog log(kPartitionId, &store, {1, 1});
+    EXPECT_TRUE(log.Replay({kPartitionId, {1, 2}, 1, encode_batch(mutation)}, 0).ok());
+    log.CompareTailWithRows();
+    return log.max_reflected_lsn() == 2;
+  };
+  EXPECT_TRUE(is_reflected({Kind::kPut, "a", "1"}));
+  EXPECT_TRUE(is_reflected({Kind::kDelete, "b", ""}));
+  EXPECT_TRUE(is_reflected({Kind::kDeleteRange, "a", "c"}));
+  EXPECT_FALSE(is_reflected({Kind::kPut, "a", "2"}));
+  EXPECT_FALSE(is_reflected({Kind::kPut, "b", "1"}));
+  EXPECT_FALSE(is_reflected({Kind::kDelete, "a", ""}));
 }
 
 }  // namespace

@@ -588,6 +588,48 @@ TEST_F(WitnessLogTest, ForceContinuesFromTheRecordsBeforeTheGap) {
   EXPECT_FALSE(GetPartition().is_loss_point_witnessed());
 }
 
+class PairCrashTest : public WitnessLogTest {
+ protected:
+  // The stale leaf, which was the primary of partition 1, has records that the solo leaf lacks.
+  void LoseSoloLeafAfterPairCrash() {
+    options_.partition_count = 2;
+    StartPair();
+    cluster_->RunFor(6s);
+    SetSoloLeafPaused(true);
+    cluster_->RunFor(150ms);
+    cluster_->master.is_available = false;
+    LoseLeaf(kSoloLeaf);
+    LoseLeaf(kStaleLeaf);
+    cluster_->master.is_available = true;
+    cluster_->StartLeaf(kSoloLeaf);
+    ASSERT_TRUE(cluster_->WaitForWrites(10s));
+    ASSERT_NE(cluster_->GetPartition(1).uncompared_epoch(), 0);
+    cluster_->RunFor(1s);
+    solo_lsn_ = cluster_->GetLeaf(kSoloLeaf)->log->GetCommittedPosition(1).lsn;
+    LoseLeaf(kSoloLeaf);
+  }
+
+  Lsn solo_lsn_ = 0;
+};
+
+TEST_F(PairCrashTest, CopyWithATailOfItsOwnTakesOver) {
+  LoseSoloLeafAfterPairCrash();
+  cluster_->StartLeaf(kStaleLeaf);
+  EXPECT_TRUE(cluster_->WaitForWrites(5s));
+  cluster_->StartLeaf(kSoloLeaf);
+  EXPECT_TRUE(cluster_->Converge());
+}
+
+TEST_F(PairCrashTest, ForceReplaysTheWitnessLogInPlaceOfATail) {
+  LoseSoloLeafAfterPairCrash();
+  cluster_->KillLeaf(kWitnessZ);
+  cluster_->StartLeaf(kStaleLeaf);
+  cluster_->RunFor(1s);
+  ASSERT_TRUE(cluster_->AcceptDataLoss(1, kStaleLeaf));
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return cluster_->GetLeaf(kStaleLeaf)->IsServing(1); }));
+  EXPECT_GE(cluster_->GetPartition(1).loss_point().last_lsn(), solo_lsn_);
+}
+
 // The witnesses know only an old position of the pair.
 TEST_F(WitnessLogTest, CandidateNeedsTheAggregatorsIfTheDropWasNeverWitnessed) {
   StartPair();
