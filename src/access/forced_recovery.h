@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "access/program.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/time.h"
@@ -76,6 +77,11 @@ class ForcedRecovery {
   virtual StatusOr<std::vector<LostInterval>> MeasureLostIntervals(
       std::span<const PartitionId> forced_partitions,
       std::span<const PartitionId> available_partitions) = 0;
+
+  // Returns those of `forced_partitions` that had fenced `table` before FORCE. It can omit
+  // partitions that a leaf of release 0.4.0 has continued.
+  virtual StatusOr<std::vector<PartitionId>> ListPartitionsFencedBeforeLoss(
+      std::span<const PartitionId> forced_partitions, TableVersion table) = 0;
 
   // Commits or aborts the prepared transactions that involve a forced partition. It reports one
   // that is in doubt before it ends it. Those that need an unavailable partition stay prepared, so

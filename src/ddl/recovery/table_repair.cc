@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "access/forced_recovery.h"
 #include "base/errors.h"
 #include "ddl/parallel.h"
 #include "ddl/recovery/conflicting_rows.h"
@@ -420,7 +421,12 @@ class TableRepair {
     const uint64_t archived_timestamp = change.rewrite->archived_timestamp();
     if (archived_timestamp != 0 && archived_timestamp <= loss.begin_timestamp) return OkStatus();
     const catalog::Table building_table{.id = table_.id, .version = GetBuildVersion(change)};
+    TL_ASSIGN_OR_RETURN(const std::vector<PartitionId> complete_ids,
+                        client_.GetForcedRecovery()->ListPartitionsFencedBeforeLoss(
+                            unrepaired_partitions_, {table_.id, building_table.version}));
     for (const PartitionId id : unrepaired_partitions_) {
+      if (std::ranges::count(complete_ids, id) != 0) continue;
+      // The present fence counts only where no job can have raised it since FORCE.
       const topology::Partition& partition = state_.partitions(static_cast<int>(id));
       const bool was_stale = GetUnrepairedEpoch(id) < partition.loss_epoch();
       // Records of the witnesses or of the log archive can have given the job to a stale copy.

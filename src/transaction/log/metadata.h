@@ -22,8 +22,9 @@ enum class MetadataKind : char {
   kClosed = 't',   // The Timestamp of the last close record.
   kExpiry = 'x',   // A Timestamp at or above that of every outcome that has expired.
   kSchemaVersionBarrier = 'f',  // By table id: the minimum version.
-  kChangeLog = 'l',             // By table id: SchemaVersionBarrier::ChangeLog.
-  kPrepared = 'p',              // By transaction id: PreparedValue.
+  kBarrierAtLoss = 'g',   // By table id: that version where the log ended that FORCE continued.
+  kChangeLog = 'l',       // By table id: SchemaVersionBarrier::ChangeLog.
+  kPrepared = 'p',        // By transaction id: PreparedValue.
   kIncrements = 'i',      // By the id of a prepared transaction: the result of EncodeIncrements().
   kVote = 'v',            // By the id of a prepared transaction: a Vote other than kRevocable.
   kStaged = 's',          // By transaction id: StagedValue.

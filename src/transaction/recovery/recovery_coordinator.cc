@@ -249,6 +249,19 @@ StatusOr<std::vector<access::LostInterval>> RecoveryCoordinator::MeasureLostInte
   return intervals;
 }
 
+StatusOr<std::vector<PartitionId>> RecoveryCoordinator::ListPartitionsFencedBeforeLoss(
+    std::span<const PartitionId> forced_partitions, access::TableVersion table) {
+  PartitionEntries entries;
+  for (const PartitionId id : forced_partitions) entries[id].set_table_id(table.table_id);
+  TL_ASSIGN_OR_RETURN(const Reply reply,
+                      AskPrimaries(client_, Request::LIST_BRANCHES, std::move(entries)));
+  std::vector<PartitionId> ids;
+  for (const PartitionEntry& entry : reply.partitions()) {
+    if (entry.barrier_at_loss() > table.version) ids.push_back(entry.id());
+  }
+  return ids;
+}
+
 Status RecoveryCoordinator::DecideTransactions(const access::RecoveryScope& scope) {
   return DecisionRound(client_, scope).Run();
 }

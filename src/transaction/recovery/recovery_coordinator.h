@@ -15,6 +15,8 @@ class RecoveryCoordinator final : public access::ForcedRecovery {
   StatusOr<std::vector<access::LostInterval>> MeasureLostIntervals(
       std::span<const PartitionId> forced_partitions,
       std::span<const PartitionId> available_partitions) override;
+  StatusOr<std::vector<PartitionId>> ListPartitionsFencedBeforeLoss(
+      std::span<const PartitionId> forced_partitions, access::TableVersion table) override;
   Status DecideTransactions(const access::RecoveryScope& scope) override;
   StatusOr<std::vector<PartitionId>> ReportCutTransactions(
       const access::RecoveryScope& scope) override;

@@ -38,6 +38,17 @@ PartitionState GetStoredState(const Partition& partition) {
   return state;
 }
 
+// Returns the mutations that keep the present barriers. Schema jobs go on raising barriers in a
+// forced partition, so later ones do not show which of a job's rows the partition has.
+std::string EncodeBarriersAtLoss(const Partition& partition) {
+  std::string metadata;
+  VisitMetadata<TableId, uint64_t>(
+      partition.metadata(), MetadataKind::kSchemaVersionBarrier, [&](TableId id, uint64_t version) {
+        PutMetadata(MetadataKey(MetadataKind::kBarrierAtLoss, id), version, &metadata);
+      });
+  return metadata;
+}
+
 }  // namespace
 
 RecoveryService::RecoveryService(ShardState* shard, BranchFinalizer* finalizer,
@@ -74,6 +85,9 @@ void RecoveryService::HandlePrimaryStarted(Partition& partition) {
                                              ? map.GetPartition(partition.id())
                                              : topology::Partition::default_instance();
   if (placement.unrepaired_epoch() != 0 && interval.loss_epoch() < placement.loss_epoch()) {
+    // The barriers of a log that an earlier FORCE has left unrepaired prove nothing.
+    std::string metadata =
+        interval.loss_epoch() < placement.unrepaired_epoch() ? EncodeBarriersAtLoss(partition) : "";
     // An earlier interval that the master has not recorded becomes a part of this one.
     if (interval.loss_epoch() == 0 || interval.end_timestamp() != 0) {
       interval.Clear();
@@ -85,7 +99,7 @@ void RecoveryService::HandlePrimaryStarted(Partition& partition) {
     for (const BranchPointer& branch : shard_->branches.ListPartition(partition)) {
       branch->is_frozen = IsUndecided(branch);
     }
-    LogState(partition, 0);
+    LogState(partition, 0, std::move(metadata));
   }
   UpdateWithheldTimestamp(partition);
 }
@@ -128,6 +142,10 @@ bool RecoveryService::ExecuteOnPartition(const Request& request, const Partition
       // The reply's clock must also cover the commits of earlier primaries.
       shard_->WaitForClock(partition);
       *output.mutable_interval() = intervals_[partition.id()];
+      output.set_barrier_at_loss(
+          FindMetadata<uint64_t>(partition.metadata(),
+                                 MetadataKey(MetadataKind::kBarrierAtLoss, input.table_id()))
+              .value_or(0));
       for (const BranchPointer& branch : shard_->branches.ListPartition(partition)) {
         if (IsUndecided(branch)) *output.add_transactions() = DescribeBranch(*branch);
       }

@@ -23,9 +23,11 @@ class ForcedRecoveryTest : public ClusterFixture {
 
   void SetUp() override { StartWithLeaves(4); }
 
-  void StartWithLeaves(int leaf_count, uint64_t seed = 1) {
-    StartSqlCluster(
-        {.seed = seed, .aggregator_count = 5, .leaf_count = leaf_count, .witness_log_limit = 0});
+  void StartWithLeaves(int leaf_count, uint64_t seed = 1, uint64_t witness_log_limit = 0) {
+    StartSqlCluster({.seed = seed,
+                     .aggregator_count = 5,
+                     .leaf_count = leaf_count,
+                     .witness_log_limit = witness_log_limit});
     lost_leaf_ = &cluster_->GetPrimary(0);
     stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
     Execute(

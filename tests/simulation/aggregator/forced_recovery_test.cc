@@ -516,34 +516,87 @@ TEST_F(ForcedRecoveryTest, KeyChangeIsRepeatedOnlyOnAnOldDiskFromBeforeIt) {
   }
 }
 
-TEST_F(ForcedRecoveryTest, RowsDeletedInTheLastStepOfAKeyChangeDoNotReturn) {
-  Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
-  Execute("INSERT INTO t SELECT n, n FROM numbers");
-  const auto is_former_index_delete_only = [&] {
-    const auto table =
-        catalog::Catalog::Decode(GetState().catalog()).value()->FindTable("shop", "t");
-    return table->shard_key.size() == 2 &&
-           table->indexes.back().state == catalog::SchemaState::kDeleteOnly;
-  };
-  const std::unique_ptr<TestClient> writer = Connect(0);
-  const std::unique_ptr<TestClient> changer = Connect(1);
-  for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetExtraLatency(20ms);
-  changer->SendQuery("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
-  for (int i = 0; i < 10'000 && !is_former_index_delete_only(); ++i) cluster_->RunFor(1ms);
-  cluster_->RunFor(2ms);
-  // The last fence, which deletes the former rows, waits for this transaction.
-  ASSERT_EQ(writer->Query("BEGIN"), "OK");
-  ASSERT_EQ(writer->Query("INSERT INTO t SELECT -n, 0 FROM numbers"), "OK 100");
-  cluster_->RunFor(500ms);
-  for (int id = 11; id <= 100; ++id) {
-    Execute(fmt::format("DELETE FROM t WHERE id = {0} AND amount = {0}", id));
+class KeyChangeForceTest : public ForcedRecoveryTest {
+ protected:
+  void SetUp() override {}
+
+  void TearDown() override {
+    writer_.reset();
+    changer_.reset();
+    ForcedRecoveryTest::TearDown();
   }
+
+  void CreateTable(uint64_t witness_log_limit) {
+    StartWithLeaves(4, /*seed=*/1, witness_log_limit);
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
+    Execute("INSERT INTO t SELECT n, n FROM numbers");
+  }
+
+  // Keeps 10 rows. The job of `changer_` waits for the transaction of `writer_`.
+  void DeleteRowsInLastStep() {
+    const auto is_in_penultimate_step = [&] {
+      const ddl::JobMap jobs = ddl::DecodeJobs(GetState().catalog()).value();
+      const ddl::Job& job = jobs.rbegin()->second;
+      return job.has_rewrite() && job.steps_size() == 2;
+    };
+    writer_ = Connect(0);
+    changer_ = Connect(1);
+    for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetExtraLatency(20ms);
+    changer_->SendQuery("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
+    for (int i = 0; i < 10'000 && !is_in_penultimate_step(); ++i) cluster_->RunFor(1ms);
+    cluster_->RunFor(2ms);
+    // The last fence, which deletes the former rows, waits for this transaction.
+    ASSERT_EQ(writer_->Query("BEGIN"), "OK");
+    ASSERT_EQ(writer_->Query("INSERT INTO t SELECT -n, 0 FROM numbers"), "OK 100");
+    cluster_->RunFor(500ms);
+    for (int id = 11; id <= 100; ++id) {
+      Execute(fmt::format("DELETE FROM t WHERE id = {0} AND amount = {0}", id));
+    }
+  }
+
+  // The stale leaf gets all records from the witnesses.
+  void ForceBeforeTakeover() {
+    lost_leaf_->Kill();
+    cluster_->StartNode(*stale_leaf_);
+    cluster_->RunFor(300ms);
+    Execute(fmt::format("REMOVE LEAF '{}' FORCE", lost_leaf_->name()));
+    ASSERT_NE(GetState().partitions(0).loss_epoch(), 0);
+  }
+
+  std::unique_ptr<TestClient> writer_;
+  std::unique_ptr<TestClient> changer_;
+};
+
+TEST_F(KeyChangeForceTest, RowsDeletedInTheLastStepDoNotReturn) {
+  CreateTable(/*witness_log_limit=*/0);
+  DeleteRowsInLastStep();
   StopFirstLeaf();
   ASSERT_NE(Query("SHOW SCHEMA JOBS WHERE state = 'running'"), "");
-  ASSERT_EQ(writer->Query("ROLLBACK"), "OK");
-  EXPECT_EQ(changer->ReadAnswer(), "OK");
+  ASSERT_EQ(writer_->Query("ROLLBACK"), "OK");
+  EXPECT_EQ(changer_->ReadAnswer(), "OK");
   ForceStaleLeaf();
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "10");
+}
+
+TEST_F(KeyChangeForceTest, RowsDeletedInTheLastStepDoNotReturnFromCompleteLogs) {
+  CreateTable(replication::kDefaultWitnessLogLimit);
+  StopFirstLeaf();
+  DeleteRowsInLastStep();
+  ASSERT_NE(Query("SHOW SCHEMA JOBS WHERE state = 'running'"), "");
+  writer_.reset();
+  ForceBeforeTakeover();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "10");
+}
+
+TEST_F(KeyChangeForceTest, RowsWithUpdatedKeysExistOnceAfterCompleteLogs) {
+  CreateTable(replication::kDefaultWitnessLogLimit);
+  StopFirstLeaf();
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)");
+  Execute("UPDATE t SET amount = amount + 1");
+  ForceBeforeTakeover();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "100");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t WHERE amount = id + 1"), "100");
+  ExpectConsistentEntries();
 }
 
 TEST_F(ForcedRecoveryTest, SecondForceDoesNotRepeatAKeyChangeOnAnOpenedTable) {
