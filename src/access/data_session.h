@@ -155,6 +155,11 @@ class DataSession {
   // commits that will ever succeed under the locks that had ended by `map_version`.
   virtual void SetFencingToken(uint64_t map_version) = 0;
 
+  // States that the catalog at `catalog_version` permits the session's writes. A partition whose
+  // barrier kReadOnlyBarrierId is above that refuses its kWrite calls with errors::kStaleSchema.
+  // Zero, the default, exempts the session.
+  virtual void SetAdmittedCatalogVersion(uint64_t catalog_version) = 0;
+
   // The result expires once every commit that has ended with errors::kOutcomeUnknown is decided.
   // That can be after the session's destruction.
   virtual std::weak_ptr<const void> WatchUndecidedCommits() const { return {}; }
@@ -209,6 +214,13 @@ struct ChangeLog {
 // Returns the key of the catalog entry that DataClient::RaiseMapCounter() writes.
 inline std::string MakeMapCounterKey(uint32_t id) { return "counter/" + std::to_string(id); }
 
+// What a DataClient has seen acknowledged. A restarted leaf detects a stale disk by comparing its
+// log with the positions that the clients of the aggregators have.
+struct CommitEvidence {
+  uint64_t timestamp = 0;              // No commit of the client is above it.
+  std::vector<LogPosition> positions;  // By partition. Missing ones are zero.
+};
+
 // One aggregator thread's access to all partitions. Calls that wait must be made on a fiber.
 class DataClient {
  public:
@@ -218,6 +230,11 @@ class DataClient {
 
   // Returns a timestamp above this thread's commits so far, and below those that start later.
   virtual uint64_t ReadClock() { return 0; }
+
+  // A thread that has another one commit on its behalf passes that thread's evidence to its own
+  // client before it relies on those commits. Its later timestamps are then above theirs.
+  virtual CommitEvidence GetCommitEvidence() = 0;
+  virtual void ObserveCommitEvidence(const CommitEvidence& evidence) = 0;
 
   // Sends nothing, and takes little memory until the session is used.
   virtual std::unique_ptr<DataSession> CreateSession() = 0;

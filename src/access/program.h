@@ -33,6 +33,10 @@ struct TableVersion {
   uint64_t version = 0;
 };
 
+// No table has this id. Its barrier is a catalog version that has restricted who may write. See
+// DataSession::SetAdmittedCatalogVersion().
+inline constexpr TableId kReadOnlyBarrierId = 0xfe000001;
+
 // What an aggregator asks leaves to run. `code` crosses each link once; later calls send `id`.
 struct Program {
   enum class Kind : uint8_t {
@@ -223,6 +227,10 @@ class LoadedProgram {
 
   // Returns false for the programs of background work, such as backups and index builds.
   virtual bool IsPartOfStatement() const { return false; }
+
+  // Returns false for a kWrite program that changes nothing that a query can return. Its commits do
+  // not end a table lock.
+  virtual bool ChangesVisibleRows() const { return true; }
 };
 
 // Decodes Program::code, which is untrusted input.

@@ -60,7 +60,7 @@ class SchemaService {
   Resources resources_;
   std::unique_ptr<CatalogStore> store_;
   jobs::TaskService attempts_{resources_.environment, resources_.transport,
-                              resources_.control_client};
+                              resources_.control_client, resources_.data_client};
   std::unique_ptr<JobRunner> job_runner_;
   std::unique_ptr<TaskService> task_service_;
   std::unique_ptr<CutoverCompleter> cutover_completer_;

@@ -1,1 +1,1 @@
-twinleaf_add_library(jobs twinleaf_topology)
+twinleaf_add_library(jobs twinleaf_access twinleaf_topology)

@@ -1,5 +1,6 @@
 #include "jobs/task_service.h"
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/bytes.h"
@@ -27,13 +28,30 @@ TaskMessage::Report MakeLostAttemptReport() {
   return MakeFinalReport(MakeError(errors::kLostAttempt, "the task or its result was lost"));
 }
 
+void EncodeEvidence(const access::CommitEvidence& evidence, TaskMessage::Report& report) {
+  report.set_commit_timestamp(evidence.timestamp);
+  for (const LogPosition& position : evidence.positions) {
+    report.add_epochs(position.epoch);
+    report.add_lsns(position.lsn);
+  }
+}
+
+access::CommitEvidence DecodeEvidence(const TaskMessage::Report& report) {
+  access::CommitEvidence evidence{.timestamp = report.commit_timestamp()};
+  for (int i = 0; i < std::min(report.epochs_size(), report.lsns_size()); ++i) {
+    evidence.positions.push_back({report.epochs(i), report.lsns(i)});
+  }
+  return evidence;
+}
+
 }  // namespace
 
 TaskService::TaskService(const io::Environment& environment, rpc::Transport* transport,
-                         topology::ControlClient* control)
+                         topology::ControlClient* control, access::DataClient* data_client)
     : environment_(environment),
       transport_(transport),
       control_(control),
+      data_client_(data_client),
       next_attempt_id_(static_cast<uint32_t>(transport->GetBootId()) +
                        (uint64_t{transport->GetLocalEndpoint().shard} << 32)) {
   transport->SetHandler(rpc::Service::kTask,
@@ -113,6 +131,7 @@ void TaskService::HandleMessage(const rpc::Message& message) {
              attempt != sent_attempts_.end() && attempt->second.worker == message.sender &&
              !attempt->second.report.has_ended()) {
     attempt->second.unanswered_poll_count = 0;
+    data_client_->ObserveCommitEvidence(DecodeEvidence(body.report()));
     attempt->second.report = std::move(*body.mutable_report());
     attempt->second.event.Notify();
   }
@@ -163,6 +182,7 @@ void TaskService::SendReport(rpc::Endpoint receiver, uint64_t attempt_id,
   TaskMessage message;
   message.set_attempt_id(attempt_id);
   if (progress != nullptr) report.set_progress(progress->SerializeAsString());
+  EncodeEvidence(data_client_->GetCommitEvidence(), report);
   *message.mutable_report() = std::move(report);
   transport_->SendProtobuf(receiver, rpc::Service::kTask, message);
 }

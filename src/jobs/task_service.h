@@ -11,6 +11,7 @@
 #include <string>
 #include <utility>
 
+#include "access/data_session.h"
 #include "base/errors.h"
 #include "base/status.h"
 #include "io/environment.h"
@@ -37,7 +38,7 @@ class TaskService {
  public:
   // The objects that are pointed to must outlive the service.
   TaskService(const io::Environment& environment, rpc::Transport* transport,
-              topology::ControlClient* control);
+              topology::ControlClient* control, access::DataClient* data_client);
 
   // `run(request, attempt, progress)` gets a fiber for each task of `kind`, once this thread's map
   // is as new as the caller's was. The caller receives `progress` with each poll, and at the end.
@@ -58,7 +59,8 @@ class TaskService {
   // Runs one attempt on `worker`, waits for it on a fiber, and returns its status. That is
   // errors::kLostAttempt if the worker fails or is unreachable. Each non-empty report replaces
   // `progress`. `check_cancellation` is called regularly; its error cancels the attempt, and is
-  // returned once that has ended.
+  // returned once that has ended. This thread's data client has then observed the commits behind
+  // `progress` as if it had made them itself.
   Status RunAttempt(rpc::Endpoint worker, TaskKind kind,
                     const google::protobuf::MessageLite& request,
                     google::protobuf::MessageLite& progress,
@@ -95,6 +97,7 @@ class TaskService {
   const io::Environment environment_;
   rpc::Transport* transport_;
   topology::ControlClient* control_;
+  access::DataClient* data_client_;
   std::map<TaskKind, Handler> handlers_;
   uint64_t next_attempt_id_;
   std::map<uint64_t, SentAttempt> sent_attempts_;

@@ -1,3 +1,4 @@
+#include <chrono>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,6 +17,8 @@ namespace {
 
 constexpr std::string_view kIsolationName = "transaction_isolation";
 constexpr std::string_view kReadOnlyName = "transaction_read_only";
+constexpr Duration kBarrierTimeout = std::chrono::seconds(10);  // It covers a failover.
+constexpr Duration kBarrierRetryDelay = std::chrono::milliseconds(100);
 // By sql::IsolationLevel.
 constexpr std::string_view kIsolationNames[] = {"READ-UNCOMMITTED", "READ-COMMITTED",
                                                 "REPEATABLE-READ", "SERIALIZABLE"};
@@ -113,8 +116,31 @@ class VariableUpdate {
           return imported_gtids_.empty() ? OkStatus()
                                          : AddImportedGtids(imported_gtids_, metadata, editor);
         });
+    if (status.ok() && stops_writes_) status = RaiseReadOnlyBarrier();
+    // Without the lock, a transaction could have written before the barrier and still be open.
+    if (status.ok() && stops_writes_) status = locks.Confirm(kLockKind);
     if (needs_lock) locks.Release(kLockKind);
     return status;
+  }
+
+  // Makes the leaves refuse the writes that an aggregator has admitted with an older catalog.
+  Status RaiseReadOnlyBarrier() {
+    SqlThread& thread = session_->thread();
+    const access::TableVersion barrier{access::kReadOnlyBarrierId, thread.GetMetadata()->version()};
+    for (const MonotonicTime deadline = thread.GetTime() + kBarrierTimeout;;) {
+      const Status status = thread.data_client().RaiseTableBarrier(barrier, {});
+      if (!HasErrorCode(status, errors::kRetryable)) return status;
+      // An unavailable partition needs no barrier if no aggregator has an older catalog.
+      const std::vector<std::string> outdated_names = thread.WaitForAggregators();
+      if (outdated_names.empty()) return OkStatus();
+      if (thread.GetTime() >= deadline) {
+        return MakeError(errors::kRetryable,
+                         "read_only is on, but the aggregator '{}' has not confirmed that and may "
+                         "still write, because {}",
+                         outdated_names.front(), GetMessage(status));
+      }
+      TL_RETURN_IF_ERROR(session_->Sleep(kBarrierRetryDelay));
+    }
   }
 
   Status AddSessionValue(sql::VariableScope scope, const VariableDefinition& variable,

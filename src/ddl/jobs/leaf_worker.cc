@@ -27,7 +27,7 @@ LeafWorker::LeafWorker(const io::Environment& environment, rpc::Transport* trans
       load_stages_(environment, transport, control),
       resources_{environment, data_client, control, &sequences_, storage, transport, &load_stages_},
       catalog_timer_(environment.loop),
-      tasks_(environment, transport, control),
+      tasks_(environment, transport, control, data_client),
       view_maintainer_(resources_, transport->GetLocalEndpoint()) {
   tasks_.SetHandler<TaskSlice, Cursor>(
       jobs::TaskMessage::Start::ROW_PASS,

@@ -26,6 +26,9 @@ class AcknowledgementTracker {
     positions_[partition] = std::max(positions_[partition], position);
   }
 
+  // By partition.
+  const std::vector<LogPosition>& positions() const { return positions_; }
+
  private:
   void HandleQuery(const rpc::Message& message);
 

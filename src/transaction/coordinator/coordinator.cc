@@ -40,6 +40,17 @@ class RoutingCoordinator final : public Coordinator {
 
   uint64_t ReadClock() override { return router_.clock().CreateTimestamp(); }
 
+  access::CommitEvidence GetCommitEvidence() override {
+    return {router_.clock().latest(), router_.acknowledgements().positions()};
+  }
+
+  void ObserveCommitEvidence(const access::CommitEvidence& evidence) override {
+    router_.clock().ObserveTimestamp(std::min(evidence.timestamp, kMaxTimestamp));
+    for (PartitionId id = 0; id < evidence.positions.size(); ++id) {
+      router_.acknowledgements().RecordPosition(id, evidence.positions[id]);
+    }
+  }
+
   std::unique_ptr<access::DataSession> CreateSession() override {
     return std::make_unique<Session>(&router_, &move_record_placer_);
   }

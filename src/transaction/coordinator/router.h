@@ -172,6 +172,7 @@ class Router {
   const topology::ClusterMapPointer& repair_map() const { return repair_map_; }
   uint64_t coordinator_id() const { return coordinator_id_; }
   HybridClock& clock() { return clock_; }
+  replication::AcknowledgementTracker& acknowledgements() { return acknowledgements_; }
   ClockClient& cluster_clock() { return cluster_clock_; }
   Resolver& resolver() { return resolver_; }
   recovery::RecoveryClient& recovery_client() { return recovery_client_; }

@@ -44,6 +44,9 @@ class Session final : public access::DataSession {
     move_record_placer_->ReportUnrecordedMove(index_id);
   }
   void SetFencingToken(uint64_t map_version) override { state_.waiter.fencing_token = map_version; }
+  void SetAdmittedCatalogVersion(uint64_t catalog_version) override {
+    admitted_catalog_version_ = catalog_version;
+  }
   std::weak_ptr<const void> WatchUndecidedCommits() const override {
     return state_.waiter.undecided_commits;
   }
@@ -114,6 +117,7 @@ class Session final : public access::DataSession {
   uint8_t deadlock_count_ = 0;  // See LockOptions::deadlock_count.
   bool is_admitted_ = false;
   Duration lock_wait_timeout_{};
+  uint64_t admitted_catalog_version_ = 0;
   uint64_t last_call_number_ = 0;
   uint64_t first_statement_call_number_ = 0;
   uint64_t first_attempt_call_number_ = 0;  // The same, before the statement lost any deadlock.

@@ -134,6 +134,7 @@ void Session::FillWriteCall(Timestamp transaction, bool may_hold_locks, WriteCal
   call.transaction = transaction;
   call.clock = router_->clock().latest();
   call.lock_options = MakeLockOptions(may_hold_locks);
+  call.admitted_catalog_version = admitted_catalog_version_;
   reads_.FillWriteCall(call);
 }
 

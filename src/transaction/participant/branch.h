@@ -111,6 +111,8 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   bool is_autocommit = false;
   // The lowest version of each table that it has used.
   TableVersionList tables;
+  // One of its programs has LoadedProgram::ChangesVisibleRows(), or it has run none on this copy.
+  bool may_change_visible_rows = true;
 
   // While it is open. Readers on other threads share `writes`, so it is copied on write.
   std::shared_ptr<WriteBuffer> writes;

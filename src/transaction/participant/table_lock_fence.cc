@@ -160,7 +160,7 @@ bool TableLockFence::IsDrained(const locking::LockRegistry::Entry& lock, Holder&
 std::optional<MonotonicTime> TableLockFence::FindConflictTime(
     uint64_t coordinator_id, const locking::ResourceSet& locked) const {
   const auto has_conflict = [&](const BranchPointer& branch) {
-    return HasConflict(locked, branch->tables, Mode::kWrite);
+    return branch->may_change_visible_rows && HasConflict(locked, branch->tables, Mode::kWrite);
   };
   if (std::ranges::any_of(shard_->branches.ListCoordinator(coordinator_id), has_conflict)) {
     return GetTime();

@@ -138,6 +138,10 @@ Status WriteExecutor::CheckTarget(TransactionId id, const WriteCall& call,
     return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with long writes",
                      partition_id);
   }
+  if (call.admitted_catalog_version != 0) {
+    const access::TableVersion admitted{access::kReadOnlyBarrierId, call.admitted_catalog_version};
+    TL_RETURN_IF_ERROR(partition->schema_versions().CheckTables({&admitted, 1}));
+  }
   return program == nullptr ? OkStatus()
                             : partition->schema_versions().CheckTables(program->tables);
 }

@@ -13,6 +13,8 @@ constexpr size_t kMaxReplySize = rpc::kMaxPayloadSize / 2;
 constexpr Duration kLinkPollPeriod = std::chrono::microseconds(500);
 
 void NoteTables(Branch& branch, const CachedProgram& program) {
+  branch.may_change_visible_rows = (*program.code)->ChangesVisibleRows() ||
+                                   (branch.may_change_visible_rows && !branch.tables.empty());
   for (const access::TableVersion& table : program.tables) {
     const auto known =
         std::ranges::find(branch.tables, table.table_id, &access::TableVersion::table_id);

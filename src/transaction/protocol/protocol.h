@@ -222,17 +222,22 @@ struct WriteCall : Call {
   uint64_t call_number = 0;
   RowSharing row_sharing = RowSharing::kNone;
   bool keeps_unchanged_rows = false;  // An increment that changes no row keeps its lock too.
+  // See DataSession::SetAdmittedCatalogVersion(). Each message encodes it last, where release 0.4.0
+  // omits and ignores it.
+  uint64_t admitted_catalog_version = 0;
   TL_ENCODED_FIELDS_AFTER(Call, clock, lock_options, call_number, row_sharing, keeps_unchanged_rows)
 };
 
 // Adds the program's locks and writes to the transaction's branches, which stay open.
 struct Write : WriteCall {
   static constexpr MessageType kType = MessageType::kWrite;
+  TL_ENCODED_FIELDS_AFTER(WriteCall, admitted_catalog_version)
 };
 
 // A whole transaction on one target: the shard commits the writes as soon as the program succeeds.
 struct WriteAndCommit : WriteCall {
   static constexpr MessageType kType = MessageType::kWriteAndCommit;
+  TL_ENCODED_FIELDS_AFTER(WriteCall, admitted_catalog_version)
 };
 
 // The partitions in which a transaction with several branches prepares.
@@ -256,7 +261,7 @@ struct Participants {
 struct WriteAndPrepare : WriteCall {
   static constexpr MessageType kType = MessageType::kWriteAndPrepare;
   Participants participants;
-  TL_ENCODED_FIELDS_AFTER(WriteCall, participants)
+  TL_ENCODED_FIELDS_AFTER(WriteCall, participants, admitted_catalog_version)
 };
 
 // Ends the row sharing of a branch: waits for the outcome of its commit dependency, and locks the

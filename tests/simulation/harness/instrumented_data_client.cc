@@ -64,6 +64,9 @@ class InstrumentedDataClient::Session final : public access::DataSession {
   Status EndStatement(Status status) override { return session_->EndStatement(std::move(status)); }
   void Interrupt() override { session_->Interrupt(); }
   void SetFencingToken(uint64_t map_version) override { session_->SetFencingToken(map_version); }
+  void SetAdmittedCatalogVersion(uint64_t catalog_version) override {
+    session_->SetAdmittedCatalogVersion(catalog_version);
+  }
   std::weak_ptr<const void> WatchUndecidedCommits() const override {
     return session_->WatchUndecidedCommits();
   }

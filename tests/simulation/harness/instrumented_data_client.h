@@ -24,6 +24,10 @@ class InstrumentedDataClient final : public access::DataClient {
 
   uint32_t GetPartitionCount() const override { return client_->GetPartitionCount(); }
   uint64_t ReadClock() override { return client_->ReadClock(); }
+  access::CommitEvidence GetCommitEvidence() override { return client_->GetCommitEvidence(); }
+  void ObserveCommitEvidence(const access::CommitEvidence& evidence) override {
+    client_->ObserveCommitEvidence(evidence);
+  }
   std::unique_ptr<access::DataSession> CreateSession() override;
   access::ForcedRecovery* GetForcedRecovery() override { return client_->GetForcedRecovery(); }
   Status RaiseTableBarrier(access::TableVersion minimum,

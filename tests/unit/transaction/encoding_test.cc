@@ -134,11 +134,16 @@ TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
                         {8, DeadlockPolicy::kRestartStatement, true, false, 3, 4},
                         9,
                         RowSharing::kIncrements,
-                        true};
-  EXPECT_EQ(
-      EncodeToString(WriteAndPrepare{write, {5, {5, 6}}}),
-      ParseHex(
-          "06 1c000000 01020304 0173 01 0506 01 0161 0a0b 07 080201000304 09 02 01 05 020506"));
+                        true,
+                        12};
+  // The fields of release 0.4.0, which ignores further bytes.
+  const std::string baseline_fields =
+      ParseHex("01020304 0173 01 0506 01 0161 0a0b 07 080201000304 09 02 01 05 020506");
+  EXPECT_EQ(EncodeToString(WriteAndPrepare{write, {5, {5, 6}}}),
+            ParseHex("06 1d000000") + baseline_fields + ParseHex("0c"));
+  WriteAndPrepare decoded;
+  EXPECT_TRUE(DecodeFields(baseline_fields, decoded));
+  EXPECT_EQ(decoded.admitted_catalog_version, 0);
   EXPECT_EQ(EncodeToString(Prepare{{1, 2, {5}, 3, 4}, {5, {5, 6}}}),
             ParseHex("12 0a000000 01 02 0105 03 04 05 020506"));
   EXPECT_EQ(

@@ -106,6 +106,7 @@ void DeletePreparedState(const Branch& branch, std::string* metadata) {
 
 // Notes that the record at `lsn` has the writes of `branch`.
 void NoteTableWrites(ShardState& shard, const Branch& branch, Lsn lsn) {
+  if (!branch.may_change_visible_rows) return;
   const MonotonicTime now = shard.clock.GetMonotonicTime();
   const auto note_table = [&](TableId table_id) {
     const TableWriter writer{branch.id.coordinator_id, table_id};
