@@ -80,6 +80,25 @@ StatusOr<std::vector<RunLocation>> WriteRecordFile(io::Disk& disk, const std::st
   return DecodeIndex(index, path);
 }
 
+StatusOr<std::vector<RunLocation>> CompactRecordFile(io::Disk& disk, const std::string& path,
+                                                     const std::string& temporary_path,
+                                                     const std::set<WitnessLogId>& log_ids) {
+  const StatusOr<std::vector<RunLocation>> index = ReadRecordFileIndex(disk, path);
+  if (!index.ok() && !HasErrorCode(index.status(), errors::kCorruption)) return index.status();
+  RunsByLog runs;
+  for (const RunLocation& location : index.value_or(std::vector<RunLocation>())) {
+    if (!log_ids.contains(location.log_id)) continue;
+    StatusOr<RecordRun> run = ReadRecordRun(disk, path, location);
+    if (HasErrorCode(run.status(), errors::kCorruption)) continue;
+    TL_RETURN_IF_ERROR(run.status());
+    runs[location.log_id].push_back(*std::move(run));
+  }
+  TL_ASSIGN_OR_RETURN(std::vector<RunLocation> locations,
+                      WriteRecordFile(disk, temporary_path, runs));
+  TL_RETURN_IF_ERROR(disk.RenameFile(temporary_path, path));
+  return locations;
+}
+
 StatusOr<std::vector<RunLocation>> ReadRecordFileIndex(io::Disk& disk, const std::string& path) {
   TL_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(path, io::Disk::OpenMode::kExisting));
   TL_ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());

@@ -2,6 +2,7 @@
 #define TWINLEAF_REPLICATION_WITNESS_RECORD_FILE_H_
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,12 @@ WitnessLogId ReadWitnessLogId(ByteReader& reader);
 // Creates the file at `path` durably, and returns its index. A crash can leave a part of it.
 StatusOr<std::vector<RunLocation>> WriteRecordFile(io::Disk& disk, const std::string& path,
                                                    const RunsByLog& runs);
+
+// Replaces the file at `path` atomically by one with only the intact runs of `log_ids`, and returns
+// the new index. A failure can leave a file at `temporary_path`.
+StatusOr<std::vector<RunLocation>> CompactRecordFile(io::Disk& disk, const std::string& path,
+                                                     const std::string& temporary_path,
+                                                     const std::set<WitnessLogId>& log_ids);
 
 // These return errors::kCorruption for a damaged file.
 StatusOr<std::vector<RunLocation>> ReadRecordFileIndex(io::Disk& disk, const std::string& path);

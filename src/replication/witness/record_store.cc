@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "base/errors.h"
 
@@ -11,6 +12,8 @@ namespace twinleaf::replication {
 namespace {
 
 constexpr std::string_view kFileSuffix = ".records";
+// The replacement of a record file, until it is renamed.
+constexpr std::string_view kCompactionFileName = "compaction";
 // A recovering leaf applies one run of each partition in a loop iteration.
 constexpr size_t kMaxJoinedRunSize = size_t{256} << 10;
 constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 20;
@@ -43,6 +46,9 @@ Status RecordStore::Open() {
   for (const FileNumber number : numbers) segments_.try_emplace(number);
   TL_ASSIGN_OR_RETURN(const auto names, environment_.disk->ListDirectory(directory_));
   for (const std::string& name : names) {
+    if (name == kCompactionFileName) {
+      TL_RETURN_IF_ERROR(environment_.disk->RemoveFile(fmt::format("{}/{}", directory_, name)));
+    }
     FileNumber number = 0;
     const auto [suffix, error] = std::from_chars(name.data(), name.data() + name.size(), number);
     if (error == std::errc() && suffix == kFileSuffix) TL_RETURN_IF_ERROR(LoadRecordFile(number));
@@ -138,7 +144,9 @@ void RecordStore::AddRecordFile(FileNumber number, const std::vector<RunLocation
     const auto log = logs_.find(location.log_id);
     if (log == logs_.end()) continue;
     log->second.locations.emplace(location.range.GetLastPosition(), FileLocation{number, location});
-    file.log_ids.insert(location.log_id);
+    RecordFile::Usage& usage = file.logs[location.log_id];
+    usage.size += location.size;
+    ++usage.run_count;
   }
   file.run_count = locations.size();
   stored_size_ += file.size;
@@ -205,7 +213,8 @@ void RecordStore::ReadRun(WitnessLogId log_id, LogPosition position, RunCallback
       },
       [this, run, source = *location,
        callback = std::move(callback)](const Status& status) mutable {
-        if (!status.ok()) {
+        // A compaction moves the runs of its file, so the caller has to ask again.
+        if (!status.ok() && compacting_number_ != source.number) {
           spdlog::error("witness: {}", GetMessage(status));
           ForgetRun(source);
         }
@@ -227,14 +236,20 @@ const RecordStore::FileLocation* RecordStore::FindLocation(WitnessLogId log_id,
 void RecordStore::ForgetRun(const FileLocation& location) {
   const auto entry = logs_.find(location.run.log_id);
   if (entry == logs_.end()) return;
-  Log& log = entry->second;
-  std::erase_if(log.locations, [&](const auto& other) {
-    return other.second.number == location.number && other.second.run.offset == location.run.offset;
+  std::erase_if(entry->second.locations, [&](const auto& other) {
+    return other.second.number == location.number &&
+           other.second.run.offset == location.run.offset &&
+           other.second.run.checksum == location.run.checksum;
   });
+  RecomputeRanges(entry->first);
+}
+
+void RecordStore::RecomputeRanges(WitnessLogId log_id) {
+  Log& log = logs_.at(log_id);
   log.ranges = {};
   for (const auto& [last, other] : log.locations) log.ranges.Add(other.run.range);
   for (const auto& [number, segment] : segments_) {
-    const auto runs = segment.runs.find(entry->first);
+    const auto runs = segment.runs.find(log_id);
     if (runs == segment.runs.end()) continue;
     for (const RecordRun& run : runs->second) log.ranges.Add(run.range);
   }
@@ -242,9 +257,11 @@ void RecordStore::ForgetRun(const FileLocation& location) {
 
 void RecordStore::HandleTick(absl::FunctionRef<bool(WitnessLogId)> is_obsolete) {
   std::erase_if(logs_, [&](const auto& entry) { return is_obsolete(entry.first); });
-  const auto is_needed = [this](WitnessLogId log_id) { return logs_.contains(log_id); };
+  const auto is_needed = [this](const auto& entry) { return logs_.contains(entry.first); };
   std::erase_if(files_, [&](const auto& entry) {
-    if (std::ranges::any_of(entry.second.log_ids, is_needed)) return false;
+    if (entry.first == compacting_number_ || std::ranges::any_of(entry.second.logs, is_needed)) {
+      return false;
+    }
     stored_size_ -= entry.second.size;
     run_count_ -= entry.second.run_count;
     obsolete_numbers_.push_back(entry.first);
@@ -256,8 +273,74 @@ void RecordStore::HandleTick(absl::FunctionRef<bool(WitnessLogId)> is_obsolete) 
     for (auto& [number, segment] : segments_) segment.runs.clear();
   }
   failure_tick_count_ = std::max(failure_tick_count_ - 1, 0);
+  for (auto& [number, file] : files_)
+    file.retry_tick_count = std::max(file.retry_tick_count - 1, 0);
   free_disk_size_ = options_.get_free_disk_size();
   PackNextSegment();
+  CompactNextFile();
+}
+
+bool RecordStore::IsMostlyObsolete(const RecordFile& file) const {
+  RecordFile::Usage needed;
+  for (const auto& [log_id, usage] : file.logs) {
+    if (!logs_.contains(log_id)) continue;
+    needed.size += usage.size;
+    needed.run_count += usage.run_count;
+  }
+  return needed.run_count != 0 &&
+         (2 * needed.size < file.size || 2 * needed.run_count < file.run_count);
+}
+
+// A file mixes all partitions, so one that stays solo would keep the records of every other outage.
+void RecordStore::CompactNextFile() {
+  if (compacting_number_ || failure_tick_count_ > 0) return;
+  const auto file = std::ranges::find_if(files_, [this](const auto& entry) {
+    return entry.second.retry_tick_count == 0 && IsMostlyObsolete(entry.second);
+  });
+  if (file == files_.end()) return;
+  const FileNumber number = file->first;
+  compacting_number_ = number;
+  std::set<WitnessLogId> needed_ids;
+  for (const auto& [log_id, usage] : file->second.logs) {
+    if (logs_.contains(log_id)) needed_ids.insert(log_id);
+  }
+  auto locations = std::make_shared<std::vector<RunLocation>>();
+  blocking_tasks_.Run(
+      [this, path = GetPath(number), needed_ids = std::move(needed_ids), locations]() -> Status {
+        const std::string temporary_path = fmt::format("{}/{}", directory_, kCompactionFileName);
+        TL_ASSIGN_OR_RETURN(
+            *locations, CompactRecordFile(*environment_.disk, path, temporary_path, needed_ids));
+        return OkStatus();
+      },
+      [this, number, locations](const Status& status) {
+        compacting_number_.reset();
+        if (status.ok()) {
+          ReplaceRecordFile(number, *locations);
+        } else {
+          spdlog::warn("witness: {}", GetMessage(status));
+          files_.at(number).retry_tick_count = kFailureTickCount;
+        }
+        CompactNextFile();
+      });
+}
+
+void RecordStore::ReplaceRecordFile(FileNumber number, const std::vector<RunLocation>& locations) {
+  const RecordFile former = std::move(files_.extract(number).mapped());
+  stored_size_ -= former.size;
+  run_count_ -= former.run_count;
+  for (const auto& [log_id, usage] : former.logs) {
+    const auto log = logs_.find(log_id);
+    if (log == logs_.end()) continue;
+    std::erase_if(log->second.locations,
+                  [number](const auto& entry) { return entry.second.number == number; });
+  }
+  AddRecordFile(number, locations);
+  for (const auto& [log_id, usage] : former.logs) {
+    const auto kept = files_[number].logs.find(log_id);
+    const bool is_intact =
+        kept != files_[number].logs.end() && kept->second.run_count == usage.run_count;
+    if (!is_intact && logs_.contains(log_id)) RecomputeRanges(log_id);
+  }
 }
 
 // Thousands of removals at once would occupy all of the node's workers.

@@ -7,7 +7,7 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <set>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -47,7 +47,8 @@ class RecordStore {
   // store forgets a run that it cannot read.
   void ReadRun(WitnessLogId log_id, LogPosition position, RunCallback callback);
 
-  // Deletes the obsolete logs, repeats failed work and measures the disk. Call it each second.
+  // Deletes the obsolete logs, rewrites the files that have little else, repeats failed work and
+  // measures the disk. Call it each second.
   void HandleTick(absl::FunctionRef<bool(WitnessLogId)> is_obsolete);
 
  private:
@@ -68,9 +69,15 @@ class RecordStore {
     uint64_t size = 0;
   };
   struct RecordFile {
-    std::set<WitnessLogId> log_ids;
+    struct Usage {
+      uint64_t size = 0;
+      size_t run_count = 0;
+    };
+
+    std::map<WitnessLogId, Usage> logs;
     uint64_t size = 0;
     size_t run_count = 0;
+    int retry_tick_count = 0;  // Until a failed compaction is repeated.
   };
 
   std::string GetPath(FileNumber number) const;
@@ -79,8 +86,12 @@ class RecordStore {
   void AddRecordFile(FileNumber number, const std::vector<RunLocation>& locations);
   void PackNextSegment();
   void RemoveNextFile();
+  bool IsMostlyObsolete(const RecordFile& file) const;
+  void CompactNextFile();
+  void ReplaceRecordFile(FileNumber number, const std::vector<RunLocation>& locations);
   const FileLocation* FindLocation(WitnessLogId log_id, LogPosition position) const;
   void ForgetRun(const FileLocation& location);
+  void RecomputeRanges(WitnessLogId log_id);
   void HandleWriteError(const Status& status);
 
   const io::Environment environment_;
@@ -91,6 +102,7 @@ class RecordStore {
   std::string written_frame_;
   bool is_writing_ = false;
   bool is_packing_ = false;
+  std::optional<FileNumber> compacting_number_;
   StatusCallback delayed_write_callback_;  // Set while a write waits for the packing.
   int failure_tick_count_ = 0;             // The store is full for this many more ticks.
   std::map<WitnessLogId, Log> logs_;

@@ -39,7 +39,7 @@ class RecordStoreTest : public testing::Test {
     store_.reset();
     process_.emplace(&simulator_.GetHost("witness"));
     store_.emplace(process_->CreateLoop("witness", io::Runtime::Priority::kNormal), "/witness",
-                   WitnessOptions{.max_segment_size = 64 << 10});
+                   WitnessOptions{.log_limit = log_limit_, .max_segment_size = 64 << 10});
     ASSERT_EQ(store_->Open(), OkStatus());
     store_->HandleTick([](WitnessLogId) { return false; });
   }
@@ -69,6 +69,7 @@ class RecordStoreTest : public testing::Test {
     return is_found.value_or(false) && store_->GetRanges(kLogId).Find({2, lsn}) != nullptr;
   }
 
+  uint64_t log_limit_ = kDefaultWitnessLogLimit;
   simulated_io::Simulator simulator_{1};
   std::optional<simulated_io::Process> process_;
   std::optional<RecordStore> store_;
@@ -87,6 +88,31 @@ TEST_F(RecordStoreTest, PowerLossKeepsEveryCompletedWrite) {
   }
   RestartAfterPowerLoss();
   for (Lsn lsn = 1; lsn <= durable_lsn; ++lsn) ASSERT_TRUE(HasRecord(lsn)) << lsn;
+}
+
+TEST_F(RecordStoreTest, OneNeededLogDoesNotKeepTheRecordsOfObsoleteOnes) {
+  constexpr Lsn kRecordsPerOutage = 20;
+  log_limit_ = 2 << 20;
+  RestartAfterPowerLoss();
+  Lsn lsn = 0;
+  for (Epoch epoch = 1; epoch <= 8; ++epoch) {
+    for (Lsn index = 1; index <= kRecordsPerOutage; ++index) {
+      store_->AppendRecords({.partition = 1, .log_epoch = epoch}, {epoch, epoch, index, index, 0},
+                            std::string(40'000, 'x'));
+      ASSERT_EQ(WriteRecord(++lsn), OkStatus());
+    }
+    ASSERT_FALSE(store_->IsFull()) << epoch;
+    const auto is_obsolete = [](WitnessLogId id) { return id != kLogId; };
+    store_->HandleTick(is_obsolete);
+    // Some outages end with a power loss during the compaction.
+    if (epoch % 2 == 0) {
+      simulator_.RunFor(simulator_.DrawDuration({}, 5ms));
+      RestartAfterPowerLoss();
+      store_->HandleTick(is_obsolete);
+    }
+    simulator_.RunFor(1s);
+    for (Lsn earlier = 1; earlier <= lsn; ++earlier) ASSERT_TRUE(HasRecord(earlier)) << earlier;
+  }
 }
 
 TEST_F(RecordStoreTest, DiskErrorMakesTheStoreFullForAWhile) {
