@@ -11,16 +11,19 @@ std::vector<NodeId> ChooseWitnesses(const ClusterState& state, NodeId leaf_id,
   const Node* leaf = FindNode(state, leaf_id);
   if (leaf == nullptr) return {};
   const NodeId pair_key = std::max(leaf_id, leaf->partner_id());
-  const auto is_in_domain_of_pair =
-      [leaf, partner = FindNode(state, leaf->partner_id())](const Node& node) {
-        return node.failure_domain() == leaf->failure_domain() ||
-               (partner != nullptr && node.failure_domain() == partner->failure_domain());
-      };
+  const Node* own_partner = FindNode(state, leaf->partner_id());
+  const bool is_solo = own_partner == nullptr || own_partner->is_down();
+  const auto is_in_domain_of_pair = [leaf, own_partner](const Node& node) {
+    return node.failure_domain() == leaf->failure_domain() ||
+           (own_partner != nullptr && node.failure_domain() == own_partner->failure_domain());
+  };
 
   // Lower is better, and earlier fields weigh more.
   struct Cost {
     auto operator<=>(const Cost&) const = default;
 
+    // A takeover needs all witnesses, so none should fail together with a solo leaf.
+    bool is_in_domain_of_solo_leaf = false;
     int same_domain_count = 0;  // Among the pair and the chosen witnesses.
     // Witnesses that fail together with most voters cannot be replaced.
     bool is_voter = false;
@@ -41,11 +44,13 @@ std::vector<NodeId> ChooseWitnesses(const ClusterState& state, NodeId leaf_id,
       continue;
     }
     const Node* partner = FindNode(state, node.partner_id());
-    const Cost cost{.same_domain_count = is_in_domain_of_pair(node) ? 1 : 0,
-                    .is_voter = std::ranges::count(state.voter_ids(), id) != 0,
-                    .is_partner_down = partner != nullptr && partner->is_down(),
-                    .is_aggregator = node.role() == Node::AGGREGATOR,
-                    .rendezvous_hash = XXH3_64bits_withSeed(&id, sizeof(id), pair_key)};
+    const Cost cost{
+        .is_in_domain_of_solo_leaf = is_solo && node.failure_domain() == leaf->failure_domain(),
+        .same_domain_count = is_in_domain_of_pair(node) ? 1 : 0,
+        .is_voter = std::ranges::count(state.voter_ids(), id) != 0,
+        .is_partner_down = partner != nullptr && partner->is_down(),
+        .is_aggregator = node.role() == Node::AGGREGATOR,
+        .rendezvous_hash = XXH3_64bits_withSeed(&id, sizeof(id), pair_key)};
     candidates.push_back({cost, &node});
   }
 

@@ -52,6 +52,12 @@ TEST(WitnessSelectionTest, LargeClusterSpreadsOverDomainsPairsAndLeaves) {
   }
 }
 
+TEST(WitnessSelectionTest, SoloLeafAvoidsItsOwnDomain) {
+  ClusterState state = CreateState(12, 9, 3);
+  for (Node& node : *state.mutable_nodes()) node.set_is_down(node.failure_domain() == "2");
+  for (const NodeId id : ChooseAmongAll(state, 1)) EXPECT_EQ(id % 3, 0);
+}
+
 TEST(WitnessSelectionTest, AvoidsVotersAndNodesThatAreDownOrExcluded) {
   ClusterState state = CreateState(20, 3, 1);
   const std::vector<NodeId> before = ChooseAmongAll(state, 1);
