@@ -192,6 +192,8 @@ Status ChangeNode(MapEditor& editor, const NodeChange& change, const std::string
     return MakeError(errors::kInvalidArgument, "'{}' is not a leaf", text);
   }
   const bool is_member = node->assignment() == Node::MEMBER || node->assignment() == Node::DETACHED;
+  // A leaf that a spare has replaced can still have the only copies. It keeps its assignment.
+  if (!is_member && change.accepts_data_loss()) return OkStatus();
   switch (change.action()) {
     case NodeChange::ADD:
       return is_member ? OkStatus() : ChangeAssignment(editor, *node, Node::MEMBER, "leaf_added");

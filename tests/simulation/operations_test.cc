@@ -220,6 +220,23 @@ TEST_F(OperationsTest, SpareReplacesDeadLeafWhichReturnsAsSpare) {
   EXPECT_EQ(cluster_->FindPartner(cluster_->GetLeaf(2)), &cluster_->GetLeaf(0));
 }
 
+TEST_F(OperationsTest, DetachWithForceAcceptsALeafThatASpareHasReplaced) {
+  StartCluster({.spare_count = 1, .witness_log_limit = 0});
+  SimulatedNode& solo_leaf = cluster_->GetPrimary(0);
+  SimulatedNode& stale_leaf = *cluster_->FindPartner(solo_leaf);
+  stale_leaf.Kill();
+  cluster_->RunFor(seconds(2));
+  solo_leaf.Kill();
+  cluster_->StartNode(stale_leaf);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("leaf_replaced") != 0; }));
+  topology::MapChange change;
+  change.mutable_node()->set_action(NodeChange::DETACH);
+  change.mutable_node()->add_nodes(solo_leaf.name());
+  change.mutable_node()->set_accepts_data_loss(true);
+  EXPECT_EQ(cluster_->SubmitChange(cluster_->GetAggregator(1), change), OkStatus());
+  EXPECT_NE(cluster_->GetMap().GetPartition(0).loss_epoch(), 0);
+}
+
 TEST_F(OperationsTest, AggregatorThatWasIdleSinceAFailoverWaitsForTheFailback) {
   StartCluster();
   SimulatedNode& leaf = cluster_->GetPrimary(0);
