@@ -74,6 +74,13 @@ Status CheckRegistration(const ClusterState& state, const Node& description) {
     return MakeError(errors::kInvalidArgument, "the node at {} already has the name '{}'",
                      namesake->address(), namesake->name());
   }
+  if (node == nullptr && namesake != nullptr && description.assignment() == Node::WITNESS &&
+      (namesake->assignment() == Node::MEMBER || namesake->assignment() == Node::DETACHED)) {
+    return MakeError(errors::kInvalidArgument,
+                     "a leaf with --witness-only cannot take the partitions of '{}'; run REMOVE "
+                     "LEAF for that leaf first, or choose another name",
+                     namesake->name());
+  }
   // A machine that was started with an empty data directory by mistake can return to its own.
   if (WasRemoved(state, description.id()) &&
       (namesake == nullptr || namesake->address() != description.address())) {
@@ -136,8 +143,10 @@ void RegisterNode(MapEditor& editor, const Node& description) {
   if (namesake == nullptr || !namesake->is_down()) return;
   if (node.assignment() == Node::REMOVING && namesake->address() != node.address()) return;
   Node& predecessor = *editor.FindNode(namesake->id());
-  if (node.role() == Node::LEAF && node.partner_id() == 0) editor.ReplaceLeaf(predecessor, node);
-  if (node.partner_id() == 0) node.set_assignment(predecessor.assignment());
+  if (node.assignment() != Node::WITNESS) {
+    if (node.role() == Node::LEAF && node.partner_id() == 0) editor.ReplaceLeaf(predecessor, node);
+    if (node.partner_id() == 0) node.set_assignment(predecessor.assignment());
+  }
   editor.UnpairLeaf(predecessor);
   predecessor.set_assignment(Node::REMOVING);
 }
