@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "aggregator/statements/delimited_reader.h"
+#include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/record_batch.h"
@@ -139,6 +140,7 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
                     RecordBatchReader& batches, const Request& request,
                     execution::StatementResult& total) {
   Session& session = request.session;
+  GeneratedTableReader generated_tables(&session);
   for (RecordBatch batch;;) {
     TL_RETURN_IF_ERROR(batches.ReadBatch(batch));
     if (batch.empty()) return OkStatus();
@@ -152,8 +154,9 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
                              : plan->write_only_table_ids.empty()) {
         TL_RETURN_IF_ERROR(batches.AppendRemainingBatches(batch));
       }
+      LoadTableReader tables(&batch, &generated_tables);
       TL_ASSIGN_OR_RETURN(const execution::StatementResult outcome,
-                          ExecutePlan(*plan, request, nullptr, &batch));
+                          ExecutePlan(*plan, request, nullptr, &tables));
       AddBatchResult(outcome, total);
       return OkStatus();
     });

@@ -16,9 +16,10 @@
 namespace twinleaf::aggregator {
 
 // The records of a LOAD DATA file that one run of the plan inserts.
-class RecordBatch final : public execution::VirtualTableReader {
+class RecordBatch {
  public:
-  Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) override;
+  // `table` has one column for each field of a record.
+  Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume);
 
   // Replaces the row number of this batch in `error` with the line of the file.
   Status AddLineNumber(const Status& error) const;
@@ -36,6 +37,31 @@ class RecordBatch final : public execution::VirtualTableReader {
   std::vector<uint32_t> field_sizes_;
   std::vector<uint64_t> line_numbers_;
   MemoryReservation memory_;
+};
+
+// The virtual tables of a load's plan: the file, and those that the subqueries of its SET clause
+// read.
+class LoadTableReader final : public execution::VirtualTableReader {
+ public:
+  // All batches of a load share `generated_tables`, so that they see one catalog version.
+  LoadTableReader(RecordBatch* batch, execution::VirtualTableReader* generated_tables)
+      : batch_(*batch), generated_tables_(*generated_tables) {}
+
+  Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) override {
+    return IsFile(table) ? batch_.Scan(table, consume) : generated_tables_.Scan(table, consume);
+  }
+  bool IsDeferredColumn(const catalog::Table& table, uint32_t position) const override {
+    return !IsFile(table) && generated_tables_.IsDeferredColumn(table, position);
+  }
+  Status CompleteRow(const catalog::Table& table, Row& row) override {
+    return generated_tables_.CompleteRow(table, row);
+  }
+
+ private:
+  static bool IsFile(const catalog::Table& table) { return table.database.empty(); }
+
+  RecordBatch& batch_;
+  execution::VirtualTableReader& generated_tables_;
 };
 
 // A field that is stored as it is, in a column that has a date.

@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 #include "base/interruption.h"
@@ -50,6 +51,11 @@ bool CallsFunctions(const sql::Statement& load, const catalog::Table& table) {
          });
 }
 
+bool HasSubquery(const sql::ExpressionPointer& expression) {
+  return expression != nullptr &&
+         (expression->query != nullptr || std::ranges::any_of(expression->arguments, HasSubquery));
+}
+
 // Lets the fibers of one loop pass a section in the order of their indexes, from 0 on.
 class OrderedSection {
  public:
@@ -74,7 +80,7 @@ class RunPipeline {
  public:
   RunPipeline(const ExecutablePlan& plan, const catalog::Table& table, access::LoadId load_id,
               RecordBatchReader& batches, const Request& request, ddl::ProgressReporter report,
-              bool calls_functions)
+              bool calls_functions, bool has_subquery)
       : plan_(plan),
         table_(table),
         load_id_(load_id),
@@ -82,12 +88,15 @@ class RunPipeline {
         request_(request),
         thread_(request.session.thread()),
         report_(report),
-        calls_functions_(calls_functions) {}
+        calls_functions_(calls_functions),
+        has_subquery_(has_subquery) {}
 
   StatusOr<execution::StatementResult> Run() {
     // One transaction keeps the rows that subqueries have read locked until the last batch. A
-    // second one could wait behind a writer that waits for the first.
-    const size_t fiber_count = ReadsTables(plan_) ? 1 : GetConcurrentBatchCount(thread_);
+    // second one could wait behind a writer that waits for the first. `generated_tables_` also
+    // serves only one fiber at a time.
+    const size_t fiber_count =
+        has_subquery_ || ReadsTables(plan_) ? 1 : GetConcurrentBatchCount(thread_);
     std::vector<std::unique_ptr<access::DataSession>> sessions(fiber_count);
     ddl::RunInParallel(thread_.environment().loop, fiber_count, fiber_count, [&](size_t index) {
       sessions[index] = thread_.data_client().CreateSession();
@@ -206,7 +215,8 @@ class RunPipeline {
     evaluation.warnings.Clear();
     evaluation.statement_time = statement_time_;
     context.evaluation = &evaluation;
-    context.virtual_tables = &batch;
+    LoadTableReader tables(&batch, &generated_tables_);
+    context.virtual_tables = &tables;
     const StatusOr<execution::StatementResult> outcome =
         plan_.executable->Execute(context, nullptr);
     if (!outcome.ok()) return batch.AddLineNumber(ddl::ConvertBatchError(outcome.status()));
@@ -223,6 +233,8 @@ class RunPipeline {
   SqlThread& thread_;
   ddl::ProgressReporter report_;
   const bool calls_functions_;
+  const bool has_subquery_;
+  GeneratedTableReader generated_tables_{&request_.session};
   const WallTime statement_time_ = request_.session.GetStatementTime();
   const size_t max_batch_size_ = batches_.batch_size();
   OrderedSection input_section_;
@@ -256,8 +268,10 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     const size_t max_batch_size =
         GetMemoryBudget() / kMemoryPerBatchByte / GetConcurrentBatchCount(session.thread());
     batches.set_batch_size(std::min(kBatchSizeFactor * batches.batch_size(), max_batch_size));
-    RunPipeline pipeline(*plan, *current, load_id, batches, request, report,
-                         CallsFunctions(statement, *current));
+    RunPipeline pipeline(
+        *plan, *current, load_id, batches, request, report, CallsFunctions(statement, *current),
+        std::ranges::any_of(std::get<sql::LoadDataStatement>(statement.node).assignments,
+                            HasSubquery, &sql::Assignment::value));
     TL_ASSIGN_OR_RETURN(total, pipeline.Run());
     return ddl::LoadSize{total->matched_rows, pipeline.entry_count()};
   };

@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 #include "ddl/load/staged_load.h"
@@ -24,10 +25,12 @@ StatusOr<execution::StatementResult> WriteBatches(const ExecutablePlan& plan,
   execution::StatementContext context = MakeStatementContext(plan, request);
   // A staged row has no children, and an action would commit with its batch.
   context.foreign_key_checks = false;
+  GeneratedTableReader generated_tables(&request.session);
   for (RecordBatch batch;;) {
     TL_RETURN_IF_ERROR(batches.ReadBatch(batch));
     if (batch.empty()) return total;
-    context.virtual_tables = &batch;
+    LoadTableReader tables(&batch, &generated_tables);
+    context.virtual_tables = &tables;
     const WarningList earlier_warnings = context.evaluation->warnings;
     request.session.KeepSideEffects();
     for (int retry_count = 0;; ++retry_count) {

@@ -146,5 +146,18 @@ TEST_F(LoadDataTest, ASubqueryReadsNoEarlierBatch) {
   }
 }
 
+TEST_F(LoadDataTest, ASubqueryReadsInformationSchema) {
+  for (const auto& [line_count, modifier] : {std::pair(3, ""), {17, ""}, {17, "IGNORE"}}) {
+    ASSERT_EQ(Query("TRUNCATE items"), "OK");
+    client_->SetLocalFile(MakeLongLines(line_count));
+    EXPECT_EQ(Query(fmt::format("LOAD DATA LOCAL INFILE 'file' {} INTO TABLE items (id) "
+                                "SET name = (SELECT COUNT(*) FROM information_schema.tables "
+                                "WHERE table_name = 'items' AND table_schema = 'shop')",
+                                modifier)),
+              fmt::format("OK {}", line_count));
+    EXPECT_EQ(Query("SELECT DISTINCT name FROM items"), "1") << line_count << modifier;
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
