@@ -170,7 +170,10 @@ Branch::CallWrites Branch::CopyCallWrites(uint64_t call_number) const {
 
 void Branch::ReplaceCallWrites(const CallWrites& call) {
   UndoCalls(call.call_number);
+  // The run that made these writes has charged them.
+  const size_t charged_value_size = value_size;
   for (const auto& [key, value] : call.writes) Write(key, value, call.call_number);
+  value_size = charged_value_size;
 }
 
 std::shared_ptr<WriteSet> EncodeWriteSet(TransactionId id, const WriteBuffer* writes,
@@ -307,7 +310,9 @@ void BranchTable::UndoCalls(Branch& branch, uint64_t first_call_number) {
       !branch.undo_log.empty() && branch.undo_log.front().call_number >= first_call_number) {
     branch.DiscardUndoLog(*long_work_);
     long_work_->DestroyInBackground(std::move(branch.writes));
-    const size_t size = std::min(std::exchange(branch.value_size, 0), branch.size);
+    // `size` includes before images, which `memory_size` does not.
+    const size_t size =
+        std::min({std::exchange(branch.value_size, 0), branch.size, branch.memory_size});
     branch.size -= size;
     ReleaseMemory(branch, size);
   }

@@ -121,5 +121,39 @@ TEST_F(UncheckedEarlyLockReleaseTest, AbortedWriteSurvives) {
   EXPECT_EQ(BuildOnAbortedWrite(), "ok a=16");
 }
 
+// The before image counts for the size of the branch, but not for its memory.
+TEST(EarlyLockReleaseMemoryTest, SavepointAfterAbortOfPreviousWriterReleasesOnlyChargedMemory) {
+  const NodeId first_aggregator = ScriptedCluster::GetAggregatorId(0);
+  const NodeId late_leaf = ScriptedCluster::GetLeafId(1);
+  ScriptedCluster cluster;
+  cluster.EnableBinaryLog();
+  ScriptedClient first(&cluster, 0);
+  ScriptedClient second(&cluster, 1);
+  ScriptedClient third(&cluster, 1);
+  const std::string value(24'000, 'v');
+  ASSERT_EQ(Describe(second.Run({Put(0, "a", value), Get(1, "b")})), "");
+  third.Begin();
+  ASSERT_EQ(Describe(third.Run({Put(0, "c", value + value)})), "");
+  first.Begin();
+  ASSERT_EQ(Describe(first.Run({Put(0, "a", value + "1"), Put(1, "b", "1")})), "");
+  cluster.HoldMessages(first_aggregator, late_leaf, MessageType::kPrepare);
+  const auto first_commit = first.StartCommit();
+  cluster.simulator().RunFor(2ms);
+
+  second.Begin();
+  const uint64_t savepoint = second.session().CreateSavepoint();
+  const auto change = second.Start({Put(0, "a", value + "2")}, {.is_row_change = true});
+  ASSERT_EQ(Describe(second.Wait(change, 5ms)), "");
+  cluster.BreakLink(first_aggregator, late_leaf);
+  cluster.simulator().RunFor(10ms);
+  cluster.ReleaseMessages(first_aggregator, late_leaf);
+  ASSERT_EQ(Describe(first.Wait(first_commit)), "error 1213");
+  ASSERT_EQ(Describe(second.Run({Put(0, "d", "1")})), "");
+  ASSERT_TRUE(second.session().RollbackToSavepoint(savepoint).ok());
+  EXPECT_EQ(Describe(second.Commit()), "ok");
+  EXPECT_EQ(Describe(third.Commit()), "ok");
+  EXPECT_EQ(Describe(third.Run({Scan(0)})), "a=" + value + " c=" + value + value);
+}
+
 }  // namespace
 }  // namespace twinleaf::transaction
