@@ -86,6 +86,7 @@ CostModel GetCostModel(FunctionId id) {
       {kJsonFunctions | FunctionSet{kMemberOf}, CostModel::kJson},
       {{kRepeat, kSpace, kLpad, kRpad}, CostModel::kRepetition},
       {{kLike, kLocate, kInstr, kReplace, kSubstringIndex, kFindInSet}, CostModel::kSearch},
+      {{kFulltextMatch, kFulltextRank}, CostModel::kFulltext},
   };
   for (const auto& [functions, model] : kModels) {
     if (functions.Contains(id)) return model;
@@ -97,6 +98,7 @@ StepCost EstimateCallCost(CostModel model, RowView arguments) {
   uint64_t size = model == CostModel::kRepetition ? GetRepeatedSize(arguments) : 0;
   for (const Value& argument : arguments) size += GetTextSize(argument);
   StepCost cost{size / kBytesPerWorkUnit, size * kMemoryPerByte};
+  if (model == CostModel::kFulltext) cost.work = size;
   if (model == CostModel::kRegex) {
     const size_t set_count = CountCharacterSets(arguments[1].GetString());
     cost = {kRegexCallWork * (1 + set_count) + size,

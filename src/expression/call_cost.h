@@ -12,7 +12,7 @@
 
 namespace twinleaf::expression {
 
-// Estimates the steps whose duration depends on the size of their values. Internal to this library.
+// Estimates the steps whose duration depends on the size of their values.
 
 // How the work of a function grows with its arguments.
 enum class CostModel : uint8_t {
@@ -22,6 +22,7 @@ enum class CostModel : uint8_t {
   kRepetition,  // With its integer argument.
   kJson,        // Linear, but it builds a tree.
   kJsonSearch,
+  kFulltext,  // Linear, but it computes collation keys. The function counts its phrases itself.
 };
 
 CostModel GetCostModel(FunctionId id);

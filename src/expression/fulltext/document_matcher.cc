@@ -12,6 +12,26 @@ namespace twinleaf::fulltext {
 
 using Operator = Clause::Operator;
 
+void DocumentMatcher::TermIndex::AddTerm(std::string_view bytes, uint32_t term, bool is_prefix) {
+  (is_prefix ? prefixes_ : words_)[std::string(bytes)].push_back(term);
+  const auto next_size = std::ranges::lower_bound(prefix_sizes_, bytes.size());
+  if (is_prefix && (next_size == prefix_sizes_.end() || *next_size != bytes.size()))
+    prefix_sizes_.insert(next_size, bytes.size());
+}
+
+template <typename Visitor>
+void DocumentMatcher::TermIndex::VisitTerms(std::string_view word_bytes, Visitor visit) const {
+  const auto visit_matches = [&](const TermMap& terms, size_t size) {
+    const auto entry = terms.find(absl::string_view(word_bytes.data(), size));
+    if (entry != terms.end()) std::ranges::for_each(entry->second, visit);
+  };
+  visit_matches(words_, word_bytes.size());
+  for (const size_t size : prefix_sizes_) {
+    if (size > word_bytes.size()) break;
+    visit_matches(prefixes_, size);
+  }
+}
+
 DocumentMatcher::DocumentMatcher(SearchQuery query)
     : query_(std::move(query)),
       distinguishes_case_(IsBinaryCollation(query_.collation)),
@@ -19,19 +39,46 @@ DocumentMatcher::DocumentMatcher(SearchQuery query)
       sum_order_(query_.terms.size()),
       occurrences_(query_.terms.size()) {
   uint32_t term_count = 0;
-  NumberTerms(query_.root, term_count);
-  for (const Term& term : query_.terms) {
+  PrepareClause(query_.root, term_count);
+  for (uint32_t i = 0; i < query_.terms.size(); ++i) {
+    const Term& term = query_.terms[i];
     for (const char byte : {absl::ascii_tolower(term.text[0]), absl::ascii_toupper(term.text[0])})
       starts_term_[static_cast<uint8_t>(byte)] = true;
+    terms_by_key_.AddTerm(term.key, i, term.is_prefix);
+    if (has_only_ascii_terms_) terms_by_text_.AddTerm(FoldCase(term.text), i, term.is_prefix);
   }
 }
 
-void DocumentMatcher::NumberTerms(const Clause& clause, uint32_t& term_count) {
+void DocumentMatcher::PrepareClause(Clause& clause, uint32_t& term_count) {
   for (const uint32_t term : clause.terms) {
     uint32_t& number = sum_order_[query_.terms[term].ranked_term];
     if (number == 0) number = ++term_count;
+    occurrences_[term].needs_positions |= clause.max_distance != 0;
   }
-  for (const Clause& child : clause.children) NumberTerms(child, term_count);
+  for (const uint32_t term : clause.phrase) occurrences_[term].needs_positions = true;
+  // A repeated term changes neither the match nor the rank.
+  std::ranges::sort(clause.terms);
+  clause.terms.erase(std::ranges::unique(clause.terms).begin(), clause.terms.end());
+  for (Clause& child : clause.children) PrepareClause(child, term_count);
+}
+
+uint64_t DocumentMatcher::EstimatePositionLookups(const Clause& clause) const {
+  uint64_t count = 0;
+  if (!clause.phrase.empty())
+    count = occurrences_[clause.phrase[0]].positions.size() * clause.phrase.size();
+  if (clause.max_distance != 0) {
+    for (const uint32_t term : clause.terms)
+      count += occurrences_[term].positions.size() * clause.terms.size();
+  }
+  for (const Clause& child : clause.children) count += EstimatePositionLookups(child);
+  return count;
+}
+
+std::string_view DocumentMatcher::FoldCase(std::string_view ascii_text) {
+  if (distinguishes_case_) return ascii_text;
+  folded_text_ = ascii_text;
+  absl::AsciiStrToLower(&folded_text_);
+  return folded_text_;
 }
 
 void DocumentMatcher::SetDocumentCounts(std::span<const uint64_t> counts) {
@@ -52,13 +99,9 @@ void DocumentMatcher::SetDocumentCounts(std::span<const uint64_t> counts) {
   }
 }
 
-bool DocumentMatcher::MatchDocument(RowView columns) {
-  FindOccurrences(columns);
-  return EvaluateGroup(query_.root).has_value();
-}
+bool DocumentMatcher::MatchDocument() { return EvaluateGroup(query_.root).has_value(); }
 
-float DocumentMatcher::RankDocument(RowView columns) {
-  FindOccurrences(columns);
+float DocumentMatcher::RankDocument() {
   const std::optional<float> adjustment = EvaluateGroup(query_.root);
   if (!adjustment) return 0;
   const auto get_ranked_term = [this](uint32_t term) { return query_.terms[term].ranked_term; };
@@ -75,7 +118,7 @@ float DocumentMatcher::RankDocument(RowView columns) {
   return rank;
 }
 
-void DocumentMatcher::FindOccurrences(RowView columns) {
+void DocumentMatcher::SetDocument(RowView columns) {
   for (Occurrences& found : occurrences_) {
     found.positions.clear();
     found.frequency = 0;
@@ -87,6 +130,7 @@ void DocumentMatcher::FindOccurrences(RowView columns) {
     if (column.kind() != ValueKind::kString) continue;
     Word word;
     for (Tokenizer words(column.GetString()); words.ReadWord(&word); ++position) {
+      if (poller_.IsInterrupted()) break;
       if (!has_only_ascii_terms_ || !word.is_ascii ||
           starts_term_[static_cast<uint8_t>(word.text[0])])
         CompareWord(word, position);
@@ -101,25 +145,21 @@ void DocumentMatcher::CompareWord(const Word& word, uint32_t position) {
     if (word_key_.empty()) AppendWordKey(word, query_.collation, &word_key_);
     return word_key_;
   };
-  const auto fold_case = [this](char byte) {
-    return distinguishes_case_ ? byte : absl::ascii_tolower(byte);
-  };
-  for (size_t i = 0; i < query_.terms.size(); ++i) {
-    const Term& term = query_.terms[i];
-    const bool is_equal =
-        has_only_ascii_terms_ && word.is_ascii
-            ? std::ranges::equal(term.is_prefix ? word.text.substr(0, term.text.size()) : word.text,
-                                 term.text, {}, fold_case, fold_case)
-            : get_key().starts_with(term.key);
-    if (!is_equal) continue;
-    Occurrences& found = occurrences_[i];
-    found.positions.push_back(position);
-    if (!word.IsIndexed()) continue;
+  const auto add_occurrence = [&](uint32_t index) {
+    const Term& term = query_.terms[index];
+    Occurrences& found = occurrences_[index];
+    if (found.needs_positions) found.positions.push_back(position);
+    if (!word.IsIndexed()) return;
     if (term.is_prefix && (found.frequency == 0 || get_key() < found.first_word_key)) {
       found.first_word_key = get_key();
       found.frequency = 0;
     }
     if (!term.is_prefix || get_key() == found.first_word_key) ++found.frequency;
+  };
+  if (has_only_ascii_terms_ && word.is_ascii) {
+    terms_by_text_.VisitTerms(FoldCase(word.text), add_occurrence);
+  } else {
+    terms_by_key_.VisitTerms(get_key(), add_occurrence);
   }
 }
 
@@ -161,8 +201,9 @@ std::optional<float> DocumentMatcher::EvaluateGroup(const Clause& group) {
   return is_match ? std::optional(adjustment) : std::nullopt;
 }
 
-bool DocumentMatcher::HasPhrase(std::span<const uint32_t> terms) const {
+bool DocumentMatcher::HasPhrase(std::span<const uint32_t> terms) {
   return std::ranges::any_of(occurrences_[terms[0]].positions, [&](uint32_t position) {
+    if (poller_.IsInterrupted()) return true;
     if (position + terms.size() > *std::ranges::upper_bound(column_ends_, position)) return false;
     return std::ranges::all_of(terms, [&](uint32_t term) {
       return std::ranges::binary_search(occurrences_[term].positions, position++);
@@ -170,13 +211,13 @@ bool DocumentMatcher::HasPhrase(std::span<const uint32_t> terms) const {
   });
 }
 
-bool DocumentMatcher::AreTermsNear(const Clause& clause) const {
+bool DocumentMatcher::AreTermsNear(const Clause& clause) {
   const auto starts_window = [&](uint32_t start) {
-    return std::ranges::all_of(clause.terms, [&](uint32_t term) {
-      const std::vector<uint32_t>& positions = occurrences_[term].positions;
-      const auto next = std::ranges::lower_bound(positions, start);
-      return next != positions.end() && *next - start < clause.max_distance;
-    });
+    return poller_.IsInterrupted() || std::ranges::all_of(clause.terms, [&](uint32_t term) {
+             const std::vector<uint32_t>& positions = occurrences_[term].positions;
+             const auto next = std::ranges::lower_bound(positions, start);
+             return next != positions.end() && *next - start < clause.max_distance;
+           });
   };
   return std::ranges::any_of(clause.terms, [&](uint32_t term) {
     return std::ranges::any_of(occurrences_[term].positions, starts_window);

@@ -68,17 +68,30 @@ StatusOr<std::shared_ptr<PreparedSearch>> PrepareSearch(const Invocation& call) 
   return prepared;
 }
 
-StatusOr<Value> MatchDocument(const Invocation& call) {
+// Returns `evaluate(matcher)` for the document of `call`. The work for phrases is known only once
+// the words are found, so it is a step of its own.
+template <typename Evaluate>
+StatusOr<Value> EvaluateDocument(const Invocation& call, Evaluate evaluate) {
+  constexpr uint64_t kWorkPerLookup = 4;
   TL_ASSIGN_OR_RETURN(const auto search, PrepareSearch(call));
-  return Value::Int(
-      search->matcher.MatchDocument(call.arguments.subspan(fulltext::kFirstColumnArgument)) ? 1
-                                                                                            : 0);
+  fulltext::DocumentMatcher& matcher = search->matcher;
+  matcher.SetDocument(call.arguments.subspan(fulltext::kFirstColumnArgument));
+  Value result;
+  call.context.RunStep({.work = matcher.EstimatePositionLookups() * kWorkPerLookup},
+                       [&] { result = evaluate(matcher); });
+  return result;
+}
+
+StatusOr<Value> MatchDocument(const Invocation& call) {
+  return EvaluateDocument(call, [](fulltext::DocumentMatcher& matcher) {
+    return Value::Int(matcher.MatchDocument() ? 1 : 0);
+  });
 }
 
 StatusOr<Value> RankDocument(const Invocation& call) {
-  TL_ASSIGN_OR_RETURN(const auto search, PrepareSearch(call));
-  return Value::Double(
-      search->matcher.RankDocument(call.arguments.subspan(fulltext::kFirstColumnArgument)));
+  return EvaluateDocument(call, [](fulltext::DocumentMatcher& matcher) {
+    return Value::Double(matcher.RankDocument());
+  });
 }
 
 Value MergeCounts(const Invocation& call) {
