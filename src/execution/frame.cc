@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/errors.h"
+#include "execution/evaluation_host.h"
 #include "execution/malformed_error.h"
 #include "io/fiber.h"
 #include "io/long_work.h"
@@ -15,8 +16,6 @@ namespace {
 
 constexpr size_t kMinimumStackSpace = size_t{128} << 10;
 constexpr uint32_t kMaxSubqueryDepth = 128;
-// The units of expression::StepCost that count as one computed row.
-constexpr uint64_t kWorkPerRow = 16;
 
 struct SubqueryCache : OperatorState {
   Row arguments;

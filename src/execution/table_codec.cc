@@ -1,6 +1,5 @@
 #include "execution/table_codec.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,7 +7,6 @@
 #include "base/bytes.h"
 #include "base/cluster_version.h"
 #include "execution/malformed_error.h"
-#include "expression/fulltext/words.h"
 #include "types/format.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"
@@ -164,26 +162,20 @@ void IndexCodec::EncodeKey(RowView row, std::string* key) const {
   if (!HasUniqueKey(row)) AppendKeyParts(GetPrimaryKey(), row, key);
 }
 
-std::vector<std::string> IndexCodec::EncodeFulltextKeys(RowView row) const {
+FulltextKeys IndexCodec::EncodeFulltextKeys(RowView row) const {
   std::string row_key;
   AppendKeyParts(GetPrimaryKey(), row, &row_key);
-  std::string key = MakeDocumentKeyPrefix(index_->id);
-  ByteWriter(&key).WriteBigEndian<uint32_t>(HashShardKey(row_key) >> 32);
-  std::vector<std::string> keys = {key + row_key};
-  absl::flat_hash_set<std::string_view> known_words;
-  for (const catalog::IndexColumn& part : index_->columns) {
-    if (row[part.position].kind() != ValueKind::kString) continue;
-    fulltext::Word word;
-    for (fulltext::Tokenizer words(row[part.position].GetString()); words.ReadWord(&word);) {
-      if (!word.IsIndexed() || !known_words.insert(word.text).second) continue;
-      key = key_prefix_;
-      fulltext::AppendWordKey(word, table_->columns[part.position].type.collation, &key);
-      keys.push_back(key.append(row_key));
-    }
-  }
-  std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
-  return keys;
+  return {*table_, *index_, row, std::move(row_key)};
+}
+
+expression::StepCost IndexCodec::EstimateFulltextCost(RowView row) const {
+  // For a text whose words are all distinct.
+  constexpr uint64_t kWorkPerByte = 8;
+  constexpr size_t kMemoryPerByte = 2;
+  if (!index_->is_fulltext) return {};
+  size_t size = 0;
+  for (const catalog::IndexColumn& part : index_->columns) size += row[part.position].GetHeapSize();
+  return {size * kWorkPerByte, size * kMemoryPerByte};
 }
 
 void IndexCodec::EncodeKeyPrefix(RowView row, size_t part_count, std::string* prefix) const {

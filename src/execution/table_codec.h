@@ -9,8 +9,11 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/interruption.h"
 #include "base/status.h"
 #include "catalog/table.h"
+#include "execution/fulltext_keys.h"
+#include "expression/evaluation_context.h"
 #include "plan/node.h"
 #include "types/value.h"
 
@@ -81,8 +84,10 @@ class IndexCodec {
   // NULL.
   bool HasUniqueKey(RowView row) const;
 
-  // Returns the keys of `row` in a full-text index, sorted.
-  std::vector<std::string> EncodeFulltextKeys(RowView row) const;
+  // On an event loop, EncodeFulltextKeys() and VisitKeys() must run in RunStep() with this cost.
+  // It is zero for other indexes.
+  expression::StepCost EstimateFulltextCost(RowView row) const;
+  FulltextKeys EncodeFulltextKeys(RowView row) const;
   // Calls `visit()` with each key of `row` in `*key`. Only a full-text index has several.
   template <typename Visitor>
   void VisitKeys(RowView row, std::string* key, Visitor visit) const {
@@ -90,8 +95,10 @@ class IndexCodec {
       EncodeKey(row, key);
       return visit();
     }
-    for (std::string& word_key : EncodeFulltextKeys(row)) {
-      *key = std::move(word_key);
+    const FulltextKeys keys = EncodeFulltextKeys(row);
+    InterruptionPoller poller;
+    for (size_t i = 0; i < keys.size() && !poller.IsInterrupted(); ++i) {
+      keys.GetKey(i, key);
       visit();
     }
   }

@@ -95,7 +95,7 @@ class Batch {
         return BuildIndex();
       case RowTask::SORT_INDEX_ENTRIES: {
         TL_ASSIGN_OR_RETURN(const auto build, DecodeSortedIndexBuild(task_, *table_));
-        return SortIndexEntries(resources_, build, position_);
+        return SortIndexEntries(resources_, build, host, position_);
       }
       case RowTask::DELETE_CHANGED_ENTRIES: {
         TL_ASSIGN_OR_RETURN(const auto build, DecodeSortedIndexBuild(task_, *table_));
@@ -173,7 +173,7 @@ class Batch {
       return OkStatus();
     };
     return execution::RewriteRowBatch(*resources_.data_client, session_, table_, update,
-                                      max_row_count_, position_)
+                                      max_row_count_, position_, evaluation_.host)
         .status();
   }
 
@@ -181,7 +181,8 @@ class Batch {
     const auto index = std::ranges::find(table_->indexes, task_.storage_id(), &catalog::Index::id);
     if (index == table_->indexes.end()) return MakeMismatchError();
     return execution::BackfillIndexBatch(*resources_.data_client, session_, table_, *index,
-                                         max_row_count_, position_, task_.change_log_id())
+                                         max_row_count_, position_, task_.change_log_id(),
+                                         evaluation_.host)
         .status();
   }
 

@@ -116,11 +116,11 @@ StatusOr<execution::SortedIndexBuild> DecodeSortedIndexBuild(const RowTask& task
 }
 
 Status SortIndexEntries(const Resources& resources, const execution::SortedIndexBuild& build,
-                        execution::TablePosition& position) {
+                        expression::EvaluationHost& host, execution::TablePosition& position) {
   access::DataClient& client = *resources.data_client;
   execution::TablePosition next = position;
   TL_ASSIGN_OR_RETURN(const std::vector<std::string> runs,
-                      execution::MakeIndexRuns(client, build, next));
+                      execution::MakeIndexRuns(client, build, host, next));
   TL_RETURN_IF_ERROR(
       RunInParallel(resources.environment.loop, runs.size(), kConcurrentRunCount, [&](size_t i) {
         // Concurrent batches start at different partitions.

@@ -33,7 +33,7 @@ StatusOr<execution::SortedIndexBuild> DecodeSortedIndexBuild(const RowTask& task
 
 // One batch of SORT_INDEX_ENTRIES. Must be called on a fiber.
 Status SortIndexEntries(const Resources& resources, const execution::SortedIndexBuild& build,
-                        execution::TablePosition& position);
+                        expression::EvaluationHost& host, execution::TablePosition& position);
 
 }  // namespace twinleaf::ddl
 

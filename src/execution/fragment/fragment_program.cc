@@ -130,6 +130,7 @@ class FragmentProgram : public access::LoadedProgram {
 
   Status WriteRows(Frame& frame) const {
     LocalEntryWriter entries(*frame.partition(), frame.partition_count());
+    entries.set_host(frame.evaluation().host);
     WriteCounts counts;
     TL_RETURN_IF_ERROR(modification_ ? ModifyRows(frame, entries, counts)
                                      : InsertRows(frame, entries, counts));

@@ -7,6 +7,7 @@
 #include "access/compression.h"
 #include "base/cluster_version.h"
 #include "execution/call_channel.h"
+#include "execution/evaluation_host.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/maintenance/bulk_load.h"
 #include "execution/maintenance/key_scan.h"
@@ -68,6 +69,15 @@ Status VisitEntries(std::string_view entries, uint32_t partition_count, EntryVis
     TL_RETURN_IF_ERROR(visit(partition, key, value));
   }
   return OkStatus();
+}
+
+// The full-text entries of one row can be much larger than the row, because each repeats its key.
+// `entry_size` is in bytes. The entries are copied once.
+Status ReserveEntryMemory(size_t entry_size, MemoryReservation& memory) {
+  constexpr size_t kStepSize = size_t{1} << 20;
+  const size_t size = 2 * entry_size;
+  if (size <= memory.size() + kStepSize || memory.TryResize(size)) return OkStatus();
+  return MakeMemoryError("Indexing one row", size);
 }
 
 // Looks up ascending row keys in the extracts of one partition.
@@ -167,6 +177,8 @@ class IndexRunProgram : public access::LoadedProgram {
     KeyRange range = MakePrefixRange(rows_.key_prefix());
     range.begin = std::max(range.begin, start_key);
     const std::unique_ptr<Cursor> cursor = partition.Scan(range, ScanDirection::kForward);
+    ProgramEvaluationHost host(context);
+    MemoryReservation memory;
     Extract extract;
     Row row(table_->columns.size());
     std::string entries;
@@ -179,17 +191,24 @@ class IndexRunProgram : public access::LoadedProgram {
       }
       TL_RETURN_IF_ERROR(decoder_.Decode(cursor->value(), row));
       entries.clear();
-      ByteWriter entry_writer(&entries);
       for (const IndexCodec& codec : codecs_) {
         const PartitionId target = codec.index().is_global
                                        ? codec.GetPartition(row, partition_count)
                                        : partition.GetPartitionId();
         codec.EncodeValue(row, &value);
-        codec.VisitKeys(row, &key, [&] {
+        Status status;
+        const auto add_entry = [&] {
+          if (status.ok())
+            status = ReserveEntryMemory(extract.rows.size() + entries.size(), memory);
+          if (!status.ok()) return;
+          ByteWriter entry_writer(&entries);
           entry_writer.WriteVarint(target);
           entry_writer.WriteString(key);
           entry_writer.WriteString(value);
-        });
+        };
+        TL_RETURN_IF_ERROR(RunStep(&host, codec.EstimateFulltextCost(row),
+                                   [&] { codec.VisitKeys(row, &key, add_entry); }));
+        TL_RETURN_IF_ERROR(status);
       }
       ByteWriter row_writer(&extract.rows);
       row_writer.WriteString(cursor->key());
@@ -282,13 +301,16 @@ StatusOr<LoadedProgramPointer> LoadIndexRunProgram(ByteReader& reader) {
 
 StatusOr<std::vector<std::string>> MakeIndexRuns(access::DataClient& client,
                                                  const SortedIndexBuild& build,
+                                                 expression::EvaluationHost& host,
                                                  TablePosition& position) {
   const uint32_t partition_count = client.GetPartitionCount();
   const ProgramPointer read_program = MakeProgram(access::Program::Kind::kScan, build);
   const ProgramPointer write_program = MakeProgram(access::Program::Kind::kWrite, build);
   std::vector<access::RunWriter> writers(partition_count);
+  std::vector<size_t> run_sizes(partition_count);
   const auto add_entry = [&](PartitionId partition, std::string_view key, std::string_view value) {
     writers[partition].AddEntry(key, value);
+    run_sizes[partition] += key.size() + value.size();
     return OkStatus();
   };
   TablePosition next = position;
@@ -301,12 +323,19 @@ StatusOr<std::vector<std::string>> MakeIndexRuns(access::DataClient& client,
         const std::string earlier,
         CallPartition(client, write_program, next.partition,
                       EncodeArguments(Operation::kStoreExtract, next.key) + current));
-    TL_ASSIGN_OR_RETURN(const Extract extract,
-                        Extract::Decode(earlier.empty() ? current : earlier));
-    for (ByteReader rows(extract.rows); !rows.empty(); ++next.row_count) {
-      rows.ReadString();
-      TL_RETURN_IF_ERROR(VisitEntries(rows.ReadString(), partition_count, add_entry));
-    }
+    const std::string& stored = earlier.empty() ? current : earlier;
+    Extract extract;
+    const auto add_extract = [&]() -> Status {
+      TL_ASSIGN_OR_RETURN(extract, Extract::Decode(stored));
+      for (ByteReader rows(extract.rows); !rows.empty(); ++next.row_count) {
+        rows.ReadString();
+        TL_RETURN_IF_ERROR(VisitEntries(rows.ReadString(), partition_count, add_entry));
+      }
+      return OkStatus();
+    };
+    Status status;
+    TL_RETURN_IF_ERROR(RunStep(&host, {.work = stored.size()}, [&] { status = add_extract(); }));
+    TL_RETURN_IF_ERROR(status);
     size += extract.rows.size();
     next.AdvanceTo(extract.next_key);
   }
@@ -315,8 +344,10 @@ StatusOr<std::vector<std::string>> MakeIndexRuns(access::DataClient& client,
   const uint64_t earlier_run_count = position.row_count / kTypicalRowsPerRunSet * partition_count;
   std::vector<std::string> runs;
   runs.reserve(partition_count);
-  for (access::RunWriter& writer : writers) {
-    runs.push_back(EncodeRun(std::move(writer), build.load_id, run_id, earlier_run_count));
+  for (PartitionId id = 0; id < partition_count; ++id) {
+    TL_RETURN_IF_ERROR(RunStep(&host, {.work = run_sizes[id]}, [&] {
+      runs.push_back(EncodeRun(std::move(writers[id]), build.load_id, run_id, earlier_run_count));
+    }));
     if (!runs.back().empty()) io::YieldFiber();
   }
   position = std::move(next);

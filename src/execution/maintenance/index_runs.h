@@ -9,6 +9,7 @@
 #include "access/sorted_run.h"
 #include "catalog/table.h"
 #include "execution/maintenance/schema_change.h"
+#include "expression/evaluation_context.h"
 
 // The data steps that build indexes from sorted runs while the table changes. Each must be called
 // on a fiber, can be repeated, and advances `position` if it succeeds. See docs/internals/jobs.md.
@@ -30,6 +31,7 @@ struct SortedIndexBuild {
 // Returns, for each partition, the argument of StoreRun() with the entries of the next rows.
 StatusOr<std::vector<std::string>> MakeIndexRuns(access::DataClient& client,
                                                  const SortedIndexBuild& build,
+                                                 expression::EvaluationHost& host,
                                                  TablePosition& position);
 
 // Deletes the ingested entries of the next `max_row_count` rows in the change log. The indexes must

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "execution/evaluation_host.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/frame.h"
 #include "execution/malformed_error.h"
@@ -69,7 +70,9 @@ class RowBatchProgram : public access::LoadedProgram {
 
     access::PartitionAccess& partition = context.GetPartition(0);
     const bool adds_data = arguments.ReadBool();
+    ProgramEvaluationHost host(context);
     LocalEntryWriter entries(partition, /*partition_count=*/1);
+    entries.set_host(&host);
     const std::string log_prefix(arguments.ReadString());
     KeySource keys(partition, range, log_prefix, arguments.remaining());
     uint64_t row_count = 0;
@@ -133,6 +136,7 @@ struct RowBatch {
   std::span<const std::string> listed_keys = {};
   // The program for the mutations that the visitor makes.
   ProgramPointer mutation_program = MakeMutationProgram({{table->id, table->version}});
+  expression::EvaluationHost* host = nullptr;  // For those mutations.
 };
 
 using RowVisitor = absl::FunctionRef<Status(const Row&, EntryWriter&)>;
@@ -168,6 +172,7 @@ Status CallRowBatch(const RowBatch& batch, CallChannel& channel, RowVisitor visi
       StartRowBatch(batch, position.key, {&target, 1}, batch.local_index != 0, channel));
   const IndexCodec primary(*batch.table, batch.table->GetPrimaryIndex());
   RemoteEntryWriter entries(channel, batch.mutation_program);
+  entries.set_host(batch.host);
   Row row;
   TL_RETURN_IF_ERROR(ReadRecords(*result, [&](ByteReader& reader) -> Status {
     if (reader.ReadBool()) {
@@ -260,14 +265,19 @@ StatusOr<AutoIncrementValue> ReadAutoIncrementValue(access::DataClient& client,
 StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSession& session,
                                   const catalog::TablePointer& table, const catalog::Index& index,
                                   uint32_t max_row_count, TablePosition& position,
-                                  catalog::StorageId change_log_id) {
+                                  catalog::StorageId change_log_id,
+                                  expression::EvaluationHost* host) {
   const size_t index_position =
       std::ranges::find(table->indexes, index.id, &catalog::Index::id) - table->indexes.begin();
   const IndexCodec codec(*table, table->indexes.at(index_position));
   const IndexCodec primary(*table, table->GetPrimaryIndex());
   return RunRowBatch(
-      {table, max_row_count, index.is_global ? 0 : index_position, /*adds_data=*/true,
-       /*locks_exclusively=*/false, change_log_id},
+      {.table = table,
+       .max_row_count = max_row_count,
+       .local_index = index.is_global ? 0 : index_position,
+       .adds_data = true,
+       .change_log_id = change_log_id,
+       .host = host},
       client, session,
       [&](const Row& row, EntryWriter& entries) -> Status {
         TL_RETURN_IF_ERROR(TableWriter::BackfillEntry(codec, row, entries));
@@ -312,13 +322,15 @@ StatusOr<bool> ValidateRowBatch(access::DataClient& client, access::DataSession&
 StatusOr<bool> RewriteRowBatch(access::DataClient& client, access::DataSession& session,
                                const catalog::TablePointer& table,
                                absl::FunctionRef<Status(std::span<Value>)> update,
-                               uint32_t max_row_count, TablePosition& position) {
+                               uint32_t max_row_count, TablePosition& position,
+                               expression::EvaluationHost* host) {
   const TableWriter writer(table);
   return RunRowBatch(
       {.table = table,
        .max_row_count = max_row_count,
        .adds_data = true,
-       .locks_exclusively = true},
+       .locks_exclusively = true,
+       .host = host},
       client, session,
       [&](const Row& row, EntryWriter& entries) -> Status {
         Row new_row = row;
@@ -361,6 +373,7 @@ Status DeleteRowBatch(StatementContext& context, const catalog::Catalog& catalog
         if (!exists) return OkStatus();
       }
       if (!filter.Matches(*target.table, row[filter.position])) return OkStatus();
+      entries.set_host(frame.evaluation().host);
       RowWriter writer(frame, entries);
       Status status = writer.CheckForeignKeys(*table, row, {});
       if (HasErrorCode(status, errors::kRowIsReferenced)) return OkStatus();

@@ -69,7 +69,8 @@ Status CheckDiskSpace(const access::PartitionAccess& partition);
 StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSession& session,
                                   const catalog::TablePointer& table, const catalog::Index& index,
                                   uint32_t max_row_count, TablePosition& position,
-                                  catalog::StorageId change_log_id = 0);
+                                  catalog::StorageId change_log_id = 0,
+                                  expression::EvaluationHost* host = nullptr);
 
 // The same for `key`, a foreign key of `table` in state kWriteOnly. Fails with error 1452 if a row
 // has no parent.
@@ -90,7 +91,8 @@ StatusOr<bool> ValidateRowBatch(access::DataClient& client, access::DataSession&
 StatusOr<bool> RewriteRowBatch(access::DataClient& client, access::DataSession& session,
                                const catalog::TablePointer& table,
                                absl::FunctionRef<Status(std::span<Value>)> update,
-                               uint32_t max_row_count, TablePosition& position);
+                               uint32_t max_row_count, TablePosition& position,
+                               expression::EvaluationHost* host = nullptr);
 
 // Deletes the rows of `target` with `keys` in the partition of `position`, if they match `filter`,
 // and counts them there. It runs the actions of foreign keys. It skips locked rows, and those that

@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "execution/call_channel.h"
+#include "execution/evaluation_host.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
 #include "execution/table_codec.h"
@@ -184,6 +185,7 @@ class PartitionSampler {
     std::string entry_key;
     std::string value;
     Row row;
+    ProgramEvaluationHost host(context_);
     for (const auto& [key, weight] : chosen_rows_) {
       TL_RETURN_IF_ERROR(context_.CountComputedRows(table_.columns.size()));
       TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &value));
@@ -200,10 +202,13 @@ class PartitionSampler {
       sample_.index_sizes[0] += weight * static_cast<double>(key.size() + value.size());
       for (size_t position = 1; position < codecs.size(); ++position) {
         codecs[position].EncodeValue(row, &value);
-        codecs[position].VisitKeys(row, &entry_key, [&] {
+        const auto add_entry = [&] {
           sample_.index_sizes[position] +=
               sample_.weights.back() * static_cast<double>(entry_key.size() + value.size());
-        });
+        };
+        TL_RETURN_IF_ERROR(RunStep(&host, codecs[position].EstimateFulltextCost(row), [&] {
+          codecs[position].VisitKeys(row, &entry_key, add_entry);
+        }));
       }
     }
     return OkStatus();

@@ -119,6 +119,11 @@ class EntryWriter {
     return codec.table().is_reference ? kEveryPartition : codec.GetPartition(row, partition_count_);
   }
 
+  // Runs the long steps of the callers, such as splitting a text into words. Without one, they
+  // block the thread.
+  expression::EvaluationHost* host() const { return host_; }
+  void set_host(expression::EvaluationHost* host) { host_ = host; }
+
   // Buffers for the callers to encode into.
   std::string& key_buffer() { return key_buffer_; }
   std::string& value_buffer() { return value_buffer_; }
@@ -128,6 +133,7 @@ class EntryWriter {
 
  private:
   uint32_t partition_count_;
+  expression::EvaluationHost* host_ = nullptr;
   std::string key_buffer_;
   std::string value_buffer_;
 };

@@ -155,6 +155,7 @@ class InsertBody : public StatementBody {
     if (node_.is_ignore) frame.evaluation().strict = false;
     MemoryCharge held_charge(frame.memory());
     RemoteEntryWriter entries(*frame.channel(), program_);
+    entries.set_host(frame.evaluation().host);
     WriteCounts counts;
     TargetWriter writer(node_.target, table_, node_.is_ignore, frame, entries, counts);
     if (node_.target_read == TargetRead::kInitial) entries.HoldWrites(&held_charge);

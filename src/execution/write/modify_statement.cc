@@ -67,6 +67,7 @@ class AggregatorModifyBody : public StatementBody {
   StatusOr<StatementResult> Run(Frame& frame, ResultSink* /*sink*/) const override {
     if (is_ignore_) frame.evaluation().strict = false;
     RemoteEntryWriter entries(*frame.channel(), program_);
+    entries.set_host(frame.evaluation().host);
     WriteCounts counts;
     TL_RETURN_IF_ERROR(modification_.Run(frame, entries, counts));
     TL_RETURN_IF_ERROR(entries.Finish());

@@ -4,6 +4,7 @@
 #include <string>
 #include <tuple>
 
+#include "execution/evaluation_host.h"
 #include "execution/migrations/legacy_collations.h"
 #include "execution/recovery/move_record.h"
 #include "execution/write/transitional_columns.h"
@@ -21,30 +22,56 @@ bool AreColumnsEqual(std::span<const catalog::IndexColumn> columns, RowView left
   });
 }
 
-// Replaces the entries `old_keys` of a full-text index by `new_keys`. Both are sorted, and in the
-// partition of `row`.
-Status ReplaceWords(const IndexCodec& codec, RowView row, std::span<const std::string> old_keys,
-                    std::span<const std::string> new_keys, EntryWriter& entries) {
-  const PartitionId partition = entries.Locate(codec, row);
-  for (const std::string& key : old_keys) {
-    if (std::ranges::binary_search(new_keys, key)) continue;
-    TL_RETURN_IF_ERROR(entries.Apply(partition, {Kind::kDelete, key}, {}));
-  }
-  std::string value;
-  codec.EncodeValue(row, &value);
-  for (const std::string& key : new_keys) {
-    if (std::ranges::binary_search(old_keys, key)) continue;
-    TL_RETURN_IF_ERROR(entries.Apply(partition, {Kind::kPut, key, value}, {}));
+StatusOr<FulltextKeys> EncodeWords(const IndexCodec& codec, RowView row, EntryWriter& entries) {
+  FulltextKeys keys;
+  if (row.empty()) return keys;
+  TL_RETURN_IF_ERROR(RunStep(entries.host(), codec.EstimateFulltextCost(row),
+                             [&] { keys = codec.EncodeFulltextKeys(row); }));
+  return keys;
+}
+
+// Applies `mutation` with each of `keys` that `excluded_keys` lack.
+Status ApplyToWords(const FulltextKeys& keys, const FulltextKeys& excluded_keys,
+                    PartitionId partition, Mutation mutation, EntryWriter& entries) {
+  constexpr size_t kStepsPerReport = 512;
+  constexpr uint64_t kWorkPerStep = 16;
+  std::string key;
+  for (size_t index = 0, excluded_index = 0, step_count = 1; index < keys.size(); ++step_count) {
+    const int order = excluded_index == excluded_keys.size()
+                          ? -1
+                          : keys.GetWord(index).compare(excluded_keys.GetWord(excluded_index));
+    if (order < 0) {
+      keys.GetKey(index, &key);
+      mutation.key = key;
+      TL_RETURN_IF_ERROR(entries.Apply(partition, mutation, {}));
+    }
+    if (order <= 0) ++index;
+    if (order >= 0) ++excluded_index;
+    if (step_count % kStepsPerReport == 0 && entries.host() != nullptr)
+      TL_RETURN_IF_ERROR(entries.host()->ReportWork(kStepsPerReport * kWorkPerStep));
   }
   return OkStatus();
+}
+
+// Replaces the entries of `old_row` in a full-text index by those of `new_row`. An absent row is
+// empty. If both are present, they have the same key and partition.
+Status ReplaceWords(const IndexCodec& codec, RowView old_row, RowView new_row,
+                    EntryWriter& entries) {
+  TL_ASSIGN_OR_RETURN(const FulltextKeys old_keys, EncodeWords(codec, old_row, entries));
+  TL_ASSIGN_OR_RETURN(const FulltextKeys new_keys, EncodeWords(codec, new_row, entries));
+  const RowView row = new_row.empty() ? old_row : new_row;
+  const PartitionId partition = entries.Locate(codec, row);
+  TL_RETURN_IF_ERROR(ApplyToWords(old_keys, new_keys, partition, {Kind::kDelete}, entries));
+  std::string value;
+  codec.EncodeValue(row, &value);
+  return ApplyToWords(new_keys, old_keys, partition, {.kind = Kind::kPut, .value = value}, entries);
 }
 
 Status ApplyToEntry(Kind kind, const IndexCodec& codec, RowView row, EntryWriter& entries,
                     const Constraint& constraint = {}) {
   if (codec.index().is_fulltext) {
-    const std::vector<std::string> keys = codec.EncodeFulltextKeys(row);
-    return kind == Kind::kDelete ? ReplaceWords(codec, row, keys, {}, entries)
-                                 : ReplaceWords(codec, row, {}, keys, entries);
+    return kind == Kind::kDelete ? ReplaceWords(codec, row, {}, entries)
+                                 : ReplaceWords(codec, {}, row, entries);
   }
   codec.EncodeKey(row, &entries.key_buffer());
   entries.value_buffer().clear();
@@ -143,8 +170,7 @@ Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& ent
       if (!may_lack_entry && AreColumnsEqual(codec.stored_columns(), old_row, new_row)) continue;
       if (codec.index().is_fulltext && codec.index().state == SchemaState::kPublic &&
           !is_relocated) {
-        TL_RETURN_IF_ERROR(ReplaceWords(codec, new_row, codec.EncodeFulltextKeys(old_row),
-                                        codec.EncodeFulltextKeys(new_row), entries));
+        TL_RETURN_IF_ERROR(ReplaceWords(codec, old_row, new_row, entries));
         continue;
       }
     } else if (!is_relocated) {

@@ -1,10 +1,12 @@
 #include "execution/write/transitional_columns.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
 
 #include "base/errors.h"
+#include "expression/call_cost.h"
 #include "types/conversion.h"
 
 namespace twinleaf::execution {
@@ -35,16 +37,13 @@ Status ConvertThrough(const DataType& source_type, const DataType& intermediate_
   return AssignToColumn(intermediate_type, type, target, context, value);
 }
 
-// Makes `value`, of the replaced `column`, follow `successor`. Returns whether converting it gives
-// the value of `successor` again.
-StatusOr<bool> InvertConversion(const catalog::Column& column,
-                                const expression::Expression& successor, RowView slots,
-                                expression::EvaluationContext& context, Value& value) {
-  Value expected;
-  TL_RETURN_IF_ERROR(successor.Evaluate(slots, context, &expected));
+// Makes `value`, of the replaced `column`, follow the value `expected` of its successor. Returns
+// whether converting it to `successor_type` gives `expected` again.
+bool InvertConversion(const catalog::Column& column, const Value& expected,
+                      const DataType& successor_type, ConversionContext& context, Value& value) {
   const auto is_exact = [&] {
     Value converted = value;
-    return ConvertStoredValue(column.type, successor.type(), {column.name}, context, &converted)
+    return ConvertStoredValue(column.type, successor_type, {column.name}, context, &converted)
                .ok() &&
            converted == expected;
   };
@@ -52,9 +51,9 @@ StatusOr<bool> InvertConversion(const catalog::Column& column,
   ConversionContext lenient_context = context;
   lenient_context.strict = false;
   for (const DataType& intermediate_type :
-       {GetIntermediateType(column.type, successor.type()), successor.type()}) {
+       {GetIntermediateType(column.type, successor_type), successor_type}) {
     value = expected;
-    if (!ConvertThrough(successor.type(), intermediate_type, column.type, {column.name},
+    if (!ConvertThrough(successor_type, intermediate_type, column.type, {column.name},
                         lenient_context, &value)
              .ok()) {
       value = GetZeroValue(column.type);
@@ -72,8 +71,15 @@ Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_inser
     const GenerationMode mode = column.generation_mode;
     Value& value = slots[target.row[assignment.column]];
     if (mode == GenerationMode::kInverse || mode == GenerationMode::kExactInverse) {
-      TL_ASSIGN_OR_RETURN(const bool is_exact,
-                          InvertConversion(column, *assignment.value, slots, context, value));
+      Value expected;
+      TL_RETURN_IF_ERROR(assignment.value->Evaluate(slots, context, &expected));
+      const DataType& type = assignment.value->type();
+      const bool parses_json = column.type.id == TypeId::kJson || type.id == TypeId::kJson;
+      bool is_exact = false;
+      TL_RETURN_IF_ERROR(RunConversion(expected, parses_json, context, [&] {
+        is_exact = InvertConversion(column, expected, type, context, value);
+        return OkStatus();
+      }));
       if (is_exact || mode == GenerationMode::kInverse) continue;
       return MakeUnfinishedChangeError(*target.table,
                                        "a value does not fit the old type of its column");
@@ -82,8 +88,10 @@ Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_inser
     if (assignment.value->kind() == expression::ExpressionKind::kColumn) {
       Value source;
       TL_RETURN_IF_ERROR(assignment.value->Evaluate(slots, context, &source));
-      TL_RETURN_IF_ERROR(ConvertIntoColumn(std::move(source), assignment.value->type(), column,
-                                           {column.name, row_number}, context, &value));
+      TL_RETURN_IF_ERROR(RunConversion(source, column.type.id == TypeId::kJson, context, [&] {
+        return ConvertIntoColumn(std::move(source), assignment.value->type(), column,
+                                 {column.name, row_number}, context, &value);
+      }));
       // A value below the start of the numbering is an explicit one, which the row must not keep.
       if (column.sequence_id != 0 && !value.is_null() &&
           ConvertToInteger(value) < target.table->auto_increment_start &&
@@ -182,6 +190,10 @@ Status ApplySchemaChange(const plan::WriteTarget& target, bool is_insertion, boo
   if (condition_count == 0 && target.generated_columns.empty()) return OkStatus();
   expression::EvaluationContext context =
       MakeChangeContext(*target.table, session.statement_time, session.random_state);
+  context.host = session.host;
+  // The work of many short rows adds up.
+  context.unchecked_work = session.unchecked_work;
+  const absl::Cleanup keep_work = [&] { session.unchecked_work = context.unchecked_work; };
   const Status status =
       ComputeTransitionalColumns(target, is_insertion, row_number, context, slots);
   session.random_state = context.random_state;
