@@ -7,7 +7,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
+#include "base/node_memory.h"
 #include "ddl/jobs/job.h"
 #include "ddl/names.h"
 #include "ddl/parallel.h"
@@ -26,6 +28,13 @@ constexpr Duration kLoadDelay = 500ms;
 constexpr uint64_t kTargetEntryCount = 512;
 constexpr Duration kMinInterval = 125ms;
 constexpr Duration kMaxInterval = 4s;
+// A pause includes at least one pass.
+constexpr Duration kMinBuildPause = 2 * kMaxInterval;
+constexpr Duration kMaxBuildPause = 60s;
+constexpr size_t kMaxRunningPassCount = 32;
+// A merger has two copies of its table's definition. With more views, only the busy ones keep
+// theirs.
+constexpr size_t kMaxIdleMergerCount = 1024;
 
 // A job ends only after it has fenced the table's older versions, which may lack a view.
 bool CanBuildViews(const catalog::Table& table, const JobMap& jobs) {
@@ -58,6 +67,7 @@ Status BuildView(access::DataClient& client, const catalog::TablePointer& table,
 ViewMaintainer::ViewMaintainer(const Resources& resources, rpc::Endpoint job_thread)
     : resources_(resources),
       job_thread_(job_thread),
+      pass_timer_(resources.environment.loop),
       load_timer_(resources.environment.loop),
       fibers_(resources.environment.loop) {
   const auto handle_map_change = [maintainer = weak_factory_.GetPointer()] {
@@ -71,11 +81,10 @@ void ViewMaintainer::HandleMapChange() {
   const topology::ClusterMapPointer& map = resources_.control_client->GetMap();
   if (load_timer_.is_pending() || map->state().catalog().version() == catalog_version_) return;
   load_timer_.Start(kLoadDelay, [this] {
-    fibers_.Start([this] {
-      if (const Status status = LoadViews(); !status.ok()) {
-        spdlog::error("Materialized views are not maintained: {:?}", GetMessage(status));
-      }
-    });
+    if (const Status status = LoadViews(); !status.ok()) {
+      spdlog::error("Materialized views are not maintained: {:?}", GetMessage(status));
+    }
+    StartPassTimer();
   });
 }
 
@@ -83,68 +92,114 @@ Status ViewMaintainer::LoadViews() {
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   const topology::CatalogState& state = map->state().catalog();
   catalog_version_ = state.version();
-  for (auto& [id, view] : views_) view = nullptr;
+  for (auto& [id, view] : views_) {
+    view.table = nullptr;
+    view.merger = nullptr;
+  }
   TL_ASSIGN_OR_RETURN(const std::vector<catalog::TablePointer> tables,
                       catalog::DecodeTablesWithMaterializedViews(state));
   if (tables.empty()) return OkStatus();
   TL_ASSIGN_OR_RETURN(const JobMap jobs, DecodeJobs(state));
+  const MonotonicTime now = resources_.environment.clock->GetMonotonicTime();
   for (const catalog::TablePointer& table : tables) {
     // RESTORE writes the rows of its internal tables without log entries.
     if (IsInternalName(table->database) || IsInternalName(table->name)) continue;
+    const bool can_build = CanBuildViews(*table, jobs);
     for (uint32_t position = 0; position < table->materialized_views.size(); ++position) {
-      const catalog::MaterializedView& view = table->materialized_views[position];
+      const catalog::MaterializedView& definition = table->materialized_views[position];
       // A job is building or replacing it.
-      if (!view.is_readable) continue;
-      TL_ASSIGN_OR_RETURN(const plan::ViewDefinition definition,
-                          planner::BindMaterializedView(table, position));
-      const MaintainedView maintained{table, execution::ViewMerger(definition),
-                                      CanBuildViews(*table, jobs)};
-      if (views_.insert_or_assign(view.id, std::make_shared<MaintainedView>(maintained)).second) {
-        fibers_.Start([this, id = view.id] { MaintainView(id); });
-      }
+      if (!definition.is_readable) continue;
+      const auto [entry, is_new] =
+          views_.try_emplace(definition.id, MaintainedView{.interval = kMinInterval});
+      if (is_new) schedule_.emplace(now, definition.id);
+      entry->second.table = table;
+      entry->second.position = position;
+      entry->second.can_build = can_build;
     }
   }
   return OkStatus();
 }
 
-void ViewMaintainer::MaintainView(catalog::StorageId id) {
-  const io::Clock& clock = *resources_.environment.clock;
-  Status last_error;
-  Duration interval = kMinInterval;
-  while (const std::shared_ptr<const MaintainedView> view = views_.at(id)) {
-    const MonotonicTime start_time = clock.GetMonotonicTime();
-    const execution::ViewMerger::Progress progress = RunPass(*view, last_error);
-    if (progress.entry_count > 2 * kTargetEntryCount)
-      interval = std::max(interval / 2, kMinInterval);
-    if (progress.entry_count < kTargetEntryCount) interval = std::min(2 * interval, kMaxInterval);
-    // A build is paced like a schema job, but merges must keep up with the writers.
-    const Duration build_time =
-        progress.row_count == 0 ? 0s : clock.GetMonotonicTime() - start_time;
-    io::SleepFiber(progress.has_more ? std::min(build_time, kRetryDelay) : interval);
+void ViewMaintainer::StartDuePasses() {
+  const MonotonicTime now = resources_.environment.clock->GetMonotonicTime();
+  // The loop is also bounded if the passes end without a wait.
+  for (size_t count = running_pass_count_;
+       count < kMaxRunningPassCount && !schedule_.empty() && schedule_.begin()->first <= now;
+       ++count) {
+    ++running_pass_count_;
+    fibers_.Start([this, id = schedule_.extract(schedule_.begin()).value().second] {
+      MaintainView(id);
+      --running_pass_count_;
+      StartPassTimer();
+    });
   }
-  views_.erase(id);
+  StartPassTimer();
 }
 
-execution::ViewMerger::Progress ViewMaintainer::RunPass(const MaintainedView& view,
-                                                        Status& last_error) {
+void ViewMaintainer::StartPassTimer() {
+  if (schedule_.empty() || running_pass_count_ == kMaxRunningPassCount) return;
+  const Duration delay =
+      schedule_.begin()->first - resources_.environment.clock->GetMonotonicTime();
+  pass_timer_.Start(std::max(delay, Duration::zero()), [this] { StartDuePasses(); });
+}
+
+void ViewMaintainer::MaintainView(catalog::StorageId id) {
+  MaintainedView& view = views_.at(id);
+  if (view.table == nullptr) {
+    views_.erase(id);
+    return;
+  }
+  const io::Clock& clock = *resources_.environment.clock;
+  const MonotonicTime start_time = clock.GetMonotonicTime();
+  const execution::ViewMerger::Progress progress = RunPass(view);
+  if (progress.entry_count > 2 * kTargetEntryCount)
+    view.interval = std::max(view.interval / 2, kMinInterval);
+  if (progress.entry_count < kTargetEntryCount)
+    view.interval = std::min(2 * view.interval, kMaxInterval);
+  if (views_.size() > kMaxIdleMergerCount && progress.entry_count == 0) view.merger = nullptr;
+  // A build is paced like a schema job, but merges must keep up with the writers.
+  const MonotonicTime now = clock.GetMonotonicTime();
+  const Duration build_time = progress.row_count == 0 ? 0s : now - start_time;
+  schedule_.emplace(now + (progress.has_more ? std::min(build_time, kRetryDelay) : view.interval),
+                    id);
+}
+
+execution::ViewMerger::Progress ViewMaintainer::RunPass(MaintainedView& view) {
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   std::vector<PartitionId> partitions;
   for (PartitionId id = 0; id < map->partition_count(); ++id) {
     if (jobs::FindJobThread(*map, id) == job_thread_) partitions.push_back(id);
   }
   execution::ViewMerger::Progress total;
+  if (partitions.empty()) return total;
+  // LoadViews() can change `view` during the pass.
+  const catalog::TablePointer table = view.table;
+  const bool can_build = view.can_build;
+  const auto report_error = [&](const Status& error, PartitionId partition) {
+    if (IsTransient(ConvertStaleSchemaError(error)) ||
+        HasErrorCode(std::exchange(view.last_error, error), GetErrorCode(error))) {
+      return;
+    }
+    spdlog::warn("A materialized view of table {} is not merged in partition {}: {:?}", table->id,
+                 partition, GetMessage(error));
+  };
+  if (view.merger == nullptr) {
+    const auto definition = planner::BindMaterializedView(table, view.position);
+    if (!definition.ok()) {
+      report_error(definition.status(), partitions.front());
+      return total;
+    }
+    view.merger = std::make_shared<execution::ViewMerger>(*definition);
+  }
+  const std::shared_ptr<const execution::ViewMerger> merger = view.merger;
   const auto run_batch = [&](size_t index) {
-    const auto progress =
-        view.merger.RunBatch(*resources_.data_client, partitions[index], view.can_build);
+    const auto progress = RunBatch(*merger, can_build, partitions[index], view);
     if (progress.ok()) {
       total.entry_count = std::max(total.entry_count, progress->entry_count);
       total.row_count += progress->row_count;
       total.has_more |= progress->has_more;
-    } else if (!IsTransient(ConvertStaleSchemaError(progress.status())) &&
-               !HasErrorCode(std::exchange(last_error, progress.status()),
-                             GetErrorCode(progress.status()))) {
-      spdlog::warn("A materialized view of table {} is not merged in partition {}: {:?}",
-                   view.table->id, partitions[index], GetMessage(progress.status()));
+    } else {
+      report_error(progress.status(), partitions[index]);
     }
     return OkStatus();
   };
@@ -153,6 +208,32 @@ execution::ViewMerger::Progress ViewMaintainer::RunPass(const MaintainedView& vi
   RunInParallel(resources_.environment.loop, partitions.size(), kConcurrentBatchCount, run_batch)
       .IgnoreError();
   return total;
+}
+
+// A row can need more memory than the leaf has. A build then waits at that row until it is changed.
+// A merge cannot wait, because the log keeps the row, so the partition starts a new build instead.
+StatusOr<execution::ViewMerger::Progress> ViewMaintainer::RunBatch(
+    const execution::ViewMerger& merger, bool can_build, PartitionId partition,
+    MaintainedView& view) {
+  const io::Clock& clock = *resources_.environment.clock;
+  const auto old_pause = view.build_pauses.find(partition);
+  const bool is_paused =
+      old_pause != view.build_pauses.end() && clock.GetMonotonicTime() < old_pause->second.end_time;
+  auto progress = merger.RunBatch(*resources_.data_client, partition, can_build && !is_paused);
+  if (progress.ok() && !is_paused && !progress->has_more) view.build_pauses.erase(partition);
+  if (!LacksMemory(progress.status())) return progress;
+  if (!is_paused) {
+    BuildPause& pause = view.build_pauses[partition];
+    pause.duration = std::clamp(2 * pause.duration, kMinBuildPause, kMaxBuildPause);
+    pause.end_time = clock.GetMonotonicTime() + pause.duration;
+  } else if (GetReservedMemory() < GetMemoryBudget() / 2 &&
+             resources_.transport->GetClusterVersion() >= cluster_version::kSafetyFixes) {
+    // Neither a build nor other statements have taken the memory.
+    TL_RETURN_IF_ERROR(merger.RestartBuild(*resources_.data_client, partition));
+    spdlog::warn("A materialized view is built again in partition {}: {:?}", partition,
+                 GetMessage(progress.status()));
+  }
+  return progress;
 }
 
 }  // namespace twinleaf::ddl

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
+#include <utility>
 
 #include "base/weak_pointer.h"
 #include "ddl/context.h"
@@ -20,31 +22,49 @@ Status BuildView(access::DataClient& client, const catalog::TablePointer& table,
 
 // Merges the logs of the materialized views in the partitions of one job thread, and builds the
 // views that those partitions lack. It stores nothing and needs no master. Without views it has no
-// timer.
+// timer, and the number of its fibers does not grow with that of the views.
 class ViewMaintainer {
  public:
   // `resources` must outlive this object.
   ViewMaintainer(const Resources& resources, rpc::Endpoint job_thread);
 
  private:
+  // After a batch has lacked memory, its partition only merges until `end_time`.
+  struct BuildPause {
+    Duration duration{};
+    MonotonicTime end_time;
+  };
+
   struct MaintainedView {
-    catalog::TablePointer table;
-    execution::ViewMerger merger;
+    catalog::TablePointer table;  // Null once the view is gone.
+    uint32_t position = 0;
     bool can_build = false;
+    std::shared_ptr<const execution::ViewMerger> merger;  // Null until a pass needs it.
+    Duration interval{};
+    Status last_error;
+    std::map<PartitionId, BuildPause> build_pauses;
   };
 
   void HandleMapChange();
   Status LoadViews();
-  // Runs until the view is gone.
+  void StartDuePasses();
+  void StartPassTimer();
+  // Runs one pass, and schedules the next unless the view is gone.
   void MaintainView(catalog::StorageId id);
   // Runs one batch in each partition. The result has the highest `entry_count`.
-  execution::ViewMerger::Progress RunPass(const MaintainedView& view, Status& last_error);
+  execution::ViewMerger::Progress RunPass(MaintainedView& view);
+  StatusOr<execution::ViewMerger::Progress> RunBatch(const execution::ViewMerger& merger,
+                                                     bool can_build, PartitionId partition,
+                                                     MaintainedView& view);
 
   const Resources& resources_;
   const rpc::Endpoint job_thread_;
   uint64_t catalog_version_ = 0;
-  // Each entry has a fiber, which removes the entry once it is null.
-  std::map<catalog::StorageId, std::shared_ptr<const MaintainedView>> views_;
+  // Each view is in `schedule_` or has a running pass. Only its pass removes it.
+  std::map<catalog::StorageId, MaintainedView> views_;
+  std::set<std::pair<MonotonicTime, catalog::StorageId>> schedule_;
+  size_t running_pass_count_ = 0;
+  io::Timer pass_timer_;
   io::Timer load_timer_;
   WeakPointerFactory<ViewMaintainer> weak_factory_{this};
   io::FiberGroup fibers_;

@@ -4,7 +4,9 @@
 #include <memory>
 #include <utility>
 
+#include "base/check.h"
 #include "base/errors.h"
+#include "execution/evaluation_host.h"
 #include "types/conversion.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"
@@ -31,20 +33,40 @@ void AppendTieBreaker(const Value& value, std::string* key) {
   WriteValue(value, writer);
 }
 
+// A key has up to three weights for each character, and the value itself.
+expression::StepCost EstimateKeyCost(const Value& value) {
+  constexpr uint64_t kWorkPerByte = 2;
+  constexpr size_t kMemoryPerByte = 4;
+  return {value.GetHeapSize() * kWorkPerByte, value.GetHeapSize() * kMemoryPerByte};
+}
+
 void AddToSum(const Decimal& addend, Value& sum) {
   sum.SetDecimal(sum.is_null() ? addend : ConvertToDecimal(sum) + addend);
 }
 
 }  // namespace
 
-ViewDelta::ViewDelta(const plan::ViewDefinition& definition, access::PartitionAccess& partition)
+ViewDelta::ViewDelta(const plan::ViewDefinition& definition, access::PartitionAccess& partition,
+                     expression::EvaluationHost& host)
     : definition_(definition),
       partition_(partition),
+      host_(host),
       group_prefix_(MakeViewPrefix(definition.view(), ViewSection::kGroups)),
       states_(definition.measures.size()) {
+  evaluation_.host = this;
   evaluation_.time_zone = definition.view().time_zone;
   evaluation_.allow_zero_dates = definition.view().allows_zero_dates;
   evaluation_.allow_zero_date_parts = definition.view().allows_zero_date_parts;
+}
+
+Status ViewDelta::ReportWork(uint64_t work) {
+  if (host_status_.ok()) host_status_ = host_.ReportWork(work);
+  return host_status_;
+}
+
+Status ViewDelta::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
+  if (host_status_.ok()) host_status_ = host_.RunLongStep(memory_size, step);
+  return host_status_;
 }
 
 ViewGroup ViewDelta::MakeEmptyGroup() const {
@@ -53,6 +75,7 @@ ViewGroup ViewDelta::MakeEmptyGroup() const {
 }
 
 Status ViewDelta::RecordFailure(Status status, size_t bit_index) {
+  TL_RETURN_IF_ERROR(host_status_);
   // Any other error depends only on the row, so it recurs when the row is removed.
   if (status.ok() || HasErrorCode(status, errors::kOutOfMemory)) return status;
   failure_mask_ |= uint64_t{1} << bit_index;
@@ -63,7 +86,9 @@ Status ViewDelta::AppendKey(const expression::Expression& key, RowView row) {
   Value value;
   Status status = key.Evaluate(row, evaluation_, &value);
   if (!status.ok()) value.SetNull();
-  AppendKeyPart(value, key.type(), SortOrder::kAscending, &key_);
+  TL_RETURN_IF_ERROR(RunStep(this, EstimateKeyCost(value), [&] {
+    AppendKeyPart(value, key.type(), SortOrder::kAscending, &key_);
+  }));
   // An enclosing expression sees the digits of a quotient that Evaluate() has rounded off.
   AppendTieBreaker(
       value.kind() == ValueKind::kDecimal ? key.Compute(row, evaluation_, value) : value,
@@ -95,7 +120,13 @@ StatusOr<bool> ViewDelta::EvaluateRow(RowView row) {
 }
 
 Status ViewDelta::AddRow(RowView row, int sign) {
+  constexpr size_t kCopiedBytesPerWorkUnit = 16;
+  size_t row_size = 0;
+  for (const Value& value : row) row_size += sizeof(Value) + value.GetHeapSize();
+  evaluation_.CountWork(row_size / kCopiedBytesPerWorkUnit);
+  TL_RETURN_IF_ERROR(host_status_);
   TL_ASSIGN_OR_RETURN(const bool is_selected, EvaluateRow(row));
+  TL_RETURN_IF_ERROR(host_status_);
   if (!is_selected) return OkStatus();
   const auto [entry, is_new] = groups_.try_emplace(key_);
   GroupDelta& delta = entry->second;
@@ -103,8 +134,12 @@ Status ViewDelta::AddRow(RowView row, int sign) {
     delta.totals = {0, failure_mask_, Row(row.begin(), row.end()),
                     std::vector<ViewGroup::Measure>(states_.size())};
     delta.values.resize(states_.size());
-    memory_size_ += key_.size() + (2 + states_.size()) * kElementOverhead;
-    for (const Value& value : row) memory_size_ += sizeof(Value) + value.GetHeapSize();
+    memory_size_ += key_.size() + (2 + states_.size()) * kElementOverhead + row_size;
+    if (reads_stored_groups_) {
+      TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key_, &delta.stored_group));
+      if (!exists) delta.stored_group.clear();
+      stored_size_ += delta.stored_group.size();
+    }
   }
   delta.totals.row_count += sign;
   for (size_t i = 0; i < states_.size(); ++i) {
@@ -116,22 +151,27 @@ Status ViewDelta::AddRow(RowView row, int sign) {
       const Decimal number = ConvertToDecimal(states_[i].value);
       AddToSum(sign > 0 ? number : -number, measure.value);
     } else if (function == FunctionId::kMin) {
-      AddValue(i, states_[i].value, sign, delta.values[i]);
+      TL_RETURN_IF_ERROR(AddValue(i, states_[i].value, sign, delta.values[i]));
     }
   }
   return OkStatus();
 }
 
-void ViewDelta::AddValue(size_t measure_index, const Value& value, int sign, ValueDeltas& values) {
-  const auto [entry, is_new] = values.try_emplace(EncodeValueKey(measure_index, value));
+Status ViewDelta::AddValue(size_t measure_index, const Value& value, int sign,
+                           ValueDeltas& values) {
+  std::string key;
+  TL_RETURN_IF_ERROR(
+      RunStep(this, EstimateKeyCost(value), [&] { key = EncodeValueKey(measure_index, value); }));
+  const auto [entry, is_new] = values.try_emplace(std::move(key));
   ValueDelta& delta = entry->second;
   if (is_new) delta.value = value;
   const size_t size = kElementOverhead + entry->first.size() + delta.value.GetHeapSize();
   if (is_new) memory_size_ += size;
   delta.count += sign;
-  if (delta.count != 0) return;
+  if (delta.count != 0) return OkStatus();
   memory_size_ -= size;
   values.erase(entry);
+  return OkStatus();
 }
 
 std::string ViewDelta::EncodeValueKey(size_t measure_index, const Value& value) const {
@@ -183,7 +223,9 @@ Status ViewDelta::UpdateExtremum(std::string_view key, size_t measure_index,
     const auto entry = values.find(value_key);
     return entry == values.end() ? 0 : entry->second.count;
   };
-  std::string best_key = EncodeValueKey(measure_index, extremum);
+  std::string best_key;
+  TL_RETURN_IF_ERROR(RunStep(&host_, EstimateKeyCost(extremum),
+                             [&] { best_key = EncodeValueKey(measure_index, extremum); }));
   if (get_change(best_key) < 0) {
     const std::string prefix = MakeValuePrefix(key, measure_index);
     // It starts at the old extremum, because many deleted entries can lie beyond that.
@@ -231,14 +273,13 @@ Status ViewDelta::VisitGroups(const KeyRange& range, GroupVisitor visit) const {
 }
 
 Status ViewDelta::VisitWrites(WriteVisitor visit) const {
-  std::string bytes;
+  TL_CHECK(reads_stored_groups_);
   for (const auto& [key, delta] : groups_) {
     ViewGroup group = MakeEmptyGroup();
-    TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &bytes));
-    if (exists) TL_RETURN_IF_ERROR(group.Decode(bytes));
+    if (!delta.stored_group.empty()) TL_RETURN_IF_ERROR(group.Decode(delta.stored_group));
     TL_RETURN_IF_ERROR(ApplyDelta(key, delta, group));
     const std::string value = group.row_count == 0 ? "" : group.Encode();
-    if (exists ? value != bytes : !value.empty()) TL_RETURN_IF_ERROR(visit(key, value));
+    if (value != delta.stored_group) TL_RETURN_IF_ERROR(visit(key, value));
     for (size_t i = 0; i < delta.values.size(); ++i) {
       if (delta.values[i].empty()) continue;
       TL_RETURN_IF_ERROR(VisitValueWrites(MakeValuePrefix(key, i), delta.values[i], visit));

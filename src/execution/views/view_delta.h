@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,21 +18,30 @@
 namespace twinleaf::execution {
 
 // The difference between the stored groups of a view in one partition and its rows, in memory.
-class ViewDelta {
+class ViewDelta final : private expression::EvaluationHost {
  public:
   using GroupVisitor = absl::FunctionRef<Status(const ViewGroup&)>;
   // An empty `value` stands for a deletion.
   using WriteVisitor = absl::FunctionRef<Status(std::string_view key, std::string_view value)>;
 
   // The arguments must outlive this object. `partition` must show one consistent state.
-  ViewDelta(const plan::ViewDefinition& definition, access::PartitionAccess& partition);
+  ViewDelta(const plan::ViewDefinition& definition, access::PartitionAccess& partition,
+            expression::EvaluationHost& host);
+  ViewDelta(const ViewDelta&) = delete;
+  ViewDelta& operator=(const ViewDelta&) = delete;
+
+  // Makes AddRow() read the stored groups, which VisitWrites() needs. Call it before the first row.
+  void PrepareWrites() { reads_stored_groups_ = true; }
 
   const plan::ViewDefinition& definition() const { return definition_; }
   access::PartitionAccess& partition() const { return partition_; }
   size_t memory_size() const { return memory_size_; }
+  // Of the stored groups that AddRow() has read. `memory_size()` leaves them out.
+  size_t stored_size() const { return stored_size_; }
 
   // Adds the input row `row` if `sign` is 1, and removes it if `sign` is -1. An expression that
   // fails for it puts it into a separate group, so that only the queries with that expression fail.
+  // A lack of memory or an error of the host fails the call instead.
   Status AddRow(RowView row, int sign);
 
   // Visits the groups that have rows after the delta and whose stored keys are in `range`.
@@ -51,14 +61,20 @@ class ViewDelta {
   struct GroupDelta {
     ViewGroup totals;                 // Without minimums and maximums.
     std::vector<ValueDeltas> values;  // For each measure.
+    std::string stored_group;         // Empty if there is none. Requires PrepareWrites().
   };
+
+  // These call `host_`, and keep its error apart from those that a row causes.
+  Status ReportWork(uint64_t work) override;
+  Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
+  std::shared_ptr<void>& GetRunState(const void* owner) override { return run_states_[owner]; }
 
   ViewGroup MakeEmptyGroup() const;
   // Sets `key_`, `failure_mask_` and `states_`. Returns false if the filter rejects `row`.
   StatusOr<bool> EvaluateRow(RowView row);
   Status AppendKey(const expression::Expression& key, RowView row);
   Status RecordFailure(Status status, size_t bit_index);
-  void AddValue(size_t measure_index, const Value& value, int sign, ValueDeltas& values);
+  Status AddValue(size_t measure_index, const Value& value, int sign, ValueDeltas& values);
 
   Status ApplyDelta(std::string_view key, const GroupDelta& delta, ViewGroup& group) const;
   // Replaces `extremum`, the first stored value in `direction`, by the first one after `values`.
@@ -72,10 +88,15 @@ class ViewDelta {
 
   const plan::ViewDefinition& definition_;
   access::PartitionAccess& partition_;
+  expression::EvaluationHost& host_;
+  Status host_status_;
+  std::map<const void*, std::shared_ptr<void>> run_states_;
   const std::string group_prefix_;
   expression::EvaluationContext evaluation_;
   std::map<std::string, GroupDelta, std::less<>> groups_;  // By stored key.
   size_t memory_size_ = 0;
+  size_t stored_size_ = 0;
+  bool reads_stored_groups_ = false;
 
   // Of the current row.
   std::string key_;

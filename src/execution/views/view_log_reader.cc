@@ -54,7 +54,7 @@ StatusOr<bool> ViewLogReader::ReadEntries(absl::FunctionRef<bool(std::string_vie
   return true;
 }
 
-Status ViewLogReader::ResolveIncrements() {
+StatusOr<bool> ViewLogReader::ResolveIncrements(size_t max_memory_size) {
   if (cursor_ != nullptr) {
     // Most of a long log is about other rows, and this tells so faster than `increments_` does.
     absl::flat_hash_set<size_t> key_hashes;
@@ -63,22 +63,24 @@ Status ViewLogReader::ResolveIncrements() {
     for (bool has_entry = true; has_entry && !increments_.empty(); has_entry = cursor_->Next()) {
       ByteReader reader(cursor_->value());
       reader.ReadFixed<uint8_t>();
-      if (key_hashes.contains(hash_key(reader.ReadString())))
-        TL_RETURN_IF_ERROR(VisitEntry(cursor_->value(), /*is_read=*/false));
+      if (!key_hashes.contains(hash_key(reader.ReadString()))) continue;
+      if (GetMemorySize() > max_memory_size) return false;
+      TL_RETURN_IF_ERROR(VisitEntry(cursor_->value(), /*is_read=*/false));
     }
     TL_RETURN_IF_ERROR(cursor_->status());
   }
-  if (increments_.empty()) return OkStatus();
+  if (increments_.empty()) return true;
   const plan::ViewDefinition& definition = delta_.definition();
   const EntryDecoder decoder = MakeInputDecoder(*definition.table, definition.view());
   std::string value;
   for (const auto& [row_key, increments] : increments_) {
+    if (GetMemorySize() > max_memory_size) return false;
     TL_ASSIGN_OR_RETURN(const bool exists, delta_.partition().Get(row_key, &value));
     if (!exists) return MakeMalformedEntryError();
     TL_RETURN_IF_ERROR(decoder.Decode(value, row_));
     TL_RETURN_IF_ERROR(ApplyIncrements(increments, row_));
   }
-  return OkStatus();
+  return true;
 }
 
 Status ViewLogReader::VisitEntry(std::string_view entry, bool is_read) {

@@ -34,13 +34,16 @@ class ViewLogReader {
   // Reads entries in key order until `should_read` refuses the key of one. Returns whether it has
   // read all. Call it once.
   StatusOr<bool> ReadEntries(absl::FunctionRef<bool(std::string_view key)> should_read);
-  // Completes the delta of the entries that were read.
-  Status ResolveIncrements();
+  // Completes the delta of the entries that were read. Returns false, and leaves it incomplete, if
+  // that takes GetMemorySize() above `max_memory_size`: a short entry can belong to a large row.
+  StatusOr<bool> ResolveIncrements(size_t max_memory_size);
 
   bool HasUnresolvedIncrements() const { return !increments_.empty(); }
 
   // Includes the delta.
-  size_t GetMemorySize() const { return delta_.memory_size() + increment_memory_size_; }
+  size_t GetMemorySize() const {
+    return delta_.memory_size() + delta_.stored_size() + increment_memory_size_;
+  }
 
  private:
   // The sums of one counter's increments, in units of its last digit.

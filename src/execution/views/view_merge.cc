@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/node_memory.h"
+#include "execution/evaluation_host.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/maintenance/key_scan.h"
 #include "execution/malformed_error.h"
@@ -26,31 +28,56 @@ constexpr uint64_t kMaxBatchEntryCount = 4096;
 constexpr uint64_t kIncrementBatchFactor = 8;
 constexpr uint64_t kMaxBatchRowCount = 32 << 10;
 constexpr size_t kMaxBatchMemorySize = size_t{1} << 20;
+// Of the stored groups that a batch rewrites. Each has a sample row, which can be large.
+constexpr size_t kMaxBatchStoredSize = size_t{2} << 20;
+// Of a batch once it has the rows of its increments.
+constexpr size_t kMaxResolvedSize = size_t{16} << 20;
+// The delta, the output and the message of a batch.
+constexpr size_t kBatchCopyCount = 3;
 
 enum class Role : uint8_t { kRead, kWrite, kStatus };
 
-// The argument is `can_build`.
+// The arguments are `can_build` and, only from cluster_version::kSafetyFixes on, whether to discard
+// the groups.
 class MergeReadProgram final : public access::LoadedProgram {
  public:
   explicit MergeReadProgram(plan::ViewDefinition definition) : definition_(std::move(definition)) {}
 
   Status Run(access::ProgramContext& context) const override {
-    access::PartitionAccess& partition = context.GetPartition(0);
-    TL_ASSIGN_OR_RETURN(const ViewHeader old_header,
-                        ViewHeader::Read(partition, definition_.view()));
+    TL_ASSIGN_OR_RETURN(const ViewHeader header,
+                        ViewHeader::Read(context.GetPartition(0), definition_.view()));
+    ByteReader arguments(context.GetSharedArguments());
+    const bool can_build = arguments.ReadBool();
+    if (!arguments.empty() && arguments.ReadBool()) {
+      WriteRestart(header, &context.GetOutput());
+      return OkStatus();
+    }
+    for (uint64_t max_entry_count = UINT64_MAX;;) {
+      TL_ASSIGN_OR_RETURN(const bool has_batch,
+                          TryWriteBatch(header, can_build, max_entry_count, context));
+      if (has_batch) return OkStatus();
+    }
+  }
+
+ private:
+  // Returns false, without output, if the batch is too large, and then lowers `max_entry_count`.
+  StatusOr<bool> TryWriteBatch(const ViewHeader& old_header, bool can_build,
+                               uint64_t& max_entry_count, access::ProgramContext& context) const {
     ViewHeader header = old_header;
-    ViewDelta delta(definition_, partition);
+    ProgramEvaluationHost host(context);
+    ViewDelta delta(definition_, context.GetPartition(0), host);
+    delta.PrepareWrites();
     ViewLogReader log(old_header, delta);
     ViewMerger::Progress progress;
     const std::string change_prefix = MakeViewPrefix(definition_.view(), ViewSection::kChanges);
     std::string change_keys;
-    std::string loaded_deletions;
+    std::string deletions;
     bool waits_for_load = false;
     const auto should_read = [&](std::string_view key) {
       const uint64_t factor = log.HasUnresolvedIncrements() ? kIncrementBatchFactor : 1;
-      if (progress.entry_count >= factor * kMaxBatchEntryCount ||
-          log.GetMemorySize() > factor * kMaxBatchMemorySize ||
-          delta.memory_size() > kMaxBatchMemorySize) {
+      if (progress.entry_count >= std::min(max_entry_count, factor * kMaxBatchEntryCount) ||
+          log.GetMemorySize() - delta.stored_size() > factor * kMaxBatchMemorySize ||
+          delta.memory_size() > kMaxBatchMemorySize || delta.stored_size() > kMaxBatchStoredSize) {
         return false;
       }
       const bool is_change = key.starts_with(change_prefix);
@@ -61,36 +88,84 @@ class MergeReadProgram final : public access::LoadedProgram {
       if (is_change) {
         ByteWriter(&change_keys).WriteString(key);
       } else {
-        AppendWrite(key, "", &loaded_deletions);
+        AppendWrite(key, "", &deletions);
         header.first_loaded_key.assign(key).push_back('\0');
       }
       return true;
     };
     TL_ASSIGN_OR_RETURN(const bool has_all_entries, log.ReadEntries(should_read));
-    TL_RETURN_IF_ERROR(log.ResolveIncrements());
+    TL_ASSIGN_OR_RETURN(
+        const bool is_resolved,
+        log.ResolveIncrements(progress.entry_count > 1 ? kMaxResolvedSize : SIZE_MAX));
+    if (!is_resolved) {
+      max_entry_count = std::max<uint64_t>(progress.entry_count / 4, 1);
+      return false;
+    }
     // The rows have the changes of all visible entries, so none of those may remain.
-    const bool builds = !header.is_complete && has_all_entries &&
-                        ByteReader(context.GetSharedArguments()).ReadBool();
+    const bool builds = !header.is_complete && has_all_entries && can_build;
     if (builds) {
-      TL_ASSIGN_OR_RETURN(progress.row_count, AddNextRows(header, delta));
+      TL_ASSIGN_OR_RETURN(const bool has_old_groups, DeleteOldGroups(header, delta, &deletions));
+      if (!has_old_groups) {
+        TL_ASSIGN_OR_RETURN(progress.row_count, AddNextRows(header, delta));
+      }
+    }
+    // Only a very large row takes a batch beyond this size.
+    MemoryReservation memory;
+    if (const size_t size = log.GetMemorySize() * kBatchCopyCount;
+        log.GetMemorySize() > kMaxResolvedSize && !memory.TryResize(size)) {
+      return MakeMemoryError("Merging one row into a materialized view", size);
     }
 
-    ByteWriter output(&context.GetOutput());
-    output.WriteVarint(progress.entry_count);
-    output.WriteVarint(progress.row_count);
-    output.WriteBool((!has_all_entries && !waits_for_load) || (builds && !header.is_complete));
-    if (progress.entry_count == 0 && !builds) return OkStatus();
-    ++header.merge_count;
-    output.WriteString(header.Encode());
-    output.WriteString(change_keys);
-    output.WriteRaw(loaded_deletions);
-    return delta.VisitWrites([&](std::string_view key, std::string_view value) {
+    progress.has_more = (!has_all_entries && !waits_for_load) || (builds && !header.is_complete);
+    WriteProgress(progress, &context.GetOutput());
+    if (progress.entry_count == 0 && !builds) return true;
+    WriteHeader(header, change_keys, &context.GetOutput());
+    context.GetOutput() += deletions;
+    TL_RETURN_IF_ERROR(delta.VisitWrites([&](std::string_view key, std::string_view value) {
       AppendWrite(key, value, &context.GetOutput());
       return context.FlushOutputIfFull();
-    });
+    }));
+    return true;
   }
 
- private:
+  // Outputs a batch after which the groups cover no row. DeleteOldGroups() then removes them.
+  static void WriteRestart(ViewHeader header, std::string* output) {
+    WriteProgress({}, output);
+    header.is_complete = false;
+    header.next_row_key.clear();
+    WriteHeader(header, /*change_keys=*/"", output);
+  }
+
+  static void WriteProgress(const ViewMerger::Progress& progress, std::string* output) {
+    ByteWriter writer(output);
+    writer.WriteVarint(progress.entry_count);
+    writer.WriteVarint(progress.row_count);
+    writer.WriteBool(progress.has_more);
+  }
+
+  static void WriteHeader(ViewHeader header, std::string_view change_keys, std::string* output) {
+    ++header.merge_count;
+    ByteWriter writer(output);
+    writer.WriteString(header.Encode());
+    writer.WriteString(change_keys);
+  }
+
+  // Before the first row of a build, adds the deletions of some of the groups and value counts that
+  // a restart has left. Returns whether there are any.
+  StatusOr<bool> DeleteOldGroups(const ViewHeader& header, const ViewDelta& delta,
+                                 std::string* deletions) const {
+    if (!header.next_row_key.empty()) return false;
+    const std::unique_ptr<Cursor> cursor =
+        delta.partition().Scan({MakeViewPrefix(definition_.view(), ViewSection::kGroups),
+                                MakeViewPrefix(definition_.view(), ViewSection::kLoadedRows)},
+                               ScanDirection::kForward);
+    const size_t old_size = deletions->size();
+    while (deletions->size() - old_size < kMaxBatchMemorySize && cursor->Next())
+      AppendWrite(cursor->key(), "", deletions);
+    TL_RETURN_IF_ERROR(cursor->status());
+    return deletions->size() != old_size;
+  }
+
   static void AppendWrite(std::string_view key, std::string_view value, std::string* writes) {
     ByteWriter writer(writes);
     writer.WriteString(key);
@@ -106,9 +181,11 @@ class MergeReadProgram final : public access::LoadedProgram {
     const std::unique_ptr<Cursor> cursor = delta.partition().Scan(range, ScanDirection::kForward);
     Row row(definition_.view().input_column_ids.size());
     const size_t max_memory_size = delta.memory_size() + kMaxBatchMemorySize;
+    const size_t max_stored_size = delta.stored_size() + kMaxBatchStoredSize;
     uint64_t row_count = 0;
     for (; cursor->Next(); ++row_count) {
-      if (row_count == kMaxBatchRowCount || delta.memory_size() > max_memory_size) {
+      if (row_count == kMaxBatchRowCount || delta.memory_size() > max_memory_size ||
+          delta.stored_size() > max_stored_size) {
         header.next_row_key = cursor->key();
         return row_count;
       }
@@ -239,6 +316,20 @@ StatusOr<ViewMerger::Progress> ViewMerger::RunBatch(access::DataClient& client,
                                                     PartitionId partition, bool can_build) const {
   std::string arguments;
   ByteWriter(&arguments).WriteBool(can_build);
+  return CallPrograms(client, partition, arguments);
+}
+
+Status ViewMerger::RestartBuild(access::DataClient& client, PartitionId partition) const {
+  std::string arguments;
+  ByteWriter writer(&arguments);
+  writer.WriteBool(false);
+  writer.WriteBool(true);
+  return CallPrograms(client, partition, arguments).status();
+}
+
+StatusOr<ViewMerger::Progress> ViewMerger::CallPrograms(access::DataClient& client,
+                                                        PartitionId partition,
+                                                        std::string_view arguments) const {
   TL_ASSIGN_OR_RETURN(const std::string batch,
                       CallPartition(client, read_program_, partition, arguments));
   ByteReader reader(batch);

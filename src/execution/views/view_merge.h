@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_VIEWS_VIEW_MERGE_H_
 
 #include <cstdint>
+#include <string_view>
 
 #include "access/data_session.h"
 #include "execution/call_channel.h"
@@ -27,7 +28,15 @@ class ViewMerger {
   StatusOr<Progress> RunBatch(access::DataClient& client, PartitionId partition,
                               bool can_build) const;
 
+  // Discards the groups of `partition`, so that queries read its rows and batches drop its log
+  // entries unevaluated until it is built again. It does nothing if another batch overtakes it.
+  // Requires cluster_version::kSafetyFixes, because older builds do not delete the old groups.
+  Status RestartBuild(access::DataClient& client, PartitionId partition) const;
+
  private:
+  StatusOr<Progress> CallPrograms(access::DataClient& client, PartitionId partition,
+                                  std::string_view arguments) const;
+
   ProgramPointer read_program_;
   ProgramPointer write_program_;
 };

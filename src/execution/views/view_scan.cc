@@ -2,6 +2,7 @@
 #include <memory>
 #include <string>
 
+#include "base/errors.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/key_intervals.h"
 #include "execution/views/view_log_reader.h"
@@ -53,17 +54,12 @@ class ViewScanOperator final : public Operator {
     access::PartitionAccess& partition = *frame.partition();
     TL_ASSIGN_OR_RETURN(const ViewHeader header, ViewHeader::Read(partition, view_));
     if (!header.is_complete) return false;
-    ViewDelta delta(node_.definition, partition);
-    ViewLogReader log(header, delta);
+    ViewDelta delta(node_.definition, partition, *frame.evaluation().host);
     MemoryCharge charge(frame.memory());
-    const auto should_read = [&](std::string_view /*key*/) {
-      frame.CountReadRows(1);
-      return log.GetMemorySize() <= kMaxDeltaSize && charge.Resize(log.GetMemorySize()).ok();
-    };
-    TL_ASSIGN_OR_RETURN(const bool has_all_entries, log.ReadEntries(should_read));
-    if (!has_all_entries) return false;
-    TL_RETURN_IF_ERROR(log.ResolveIncrements());
-    if (!charge.Resize(log.GetMemorySize()).ok()) return false;
+    StatusOr<bool> has_delta = ReadLog(header, frame, delta, charge);
+    // The entry may be that of a deleted row, or the query may not need the expression.
+    if (HasErrorCode(has_delta.status(), errors::kOutOfMemory)) return false;
+    if (!has_delta.value_or(false)) return has_delta;
 
     KeyIntervals intervals;
     TL_RETURN_IF_ERROR(EvaluateRanges(key_codec_, node_.key_ranges, frame, &intervals));
@@ -73,6 +69,20 @@ class ViewScanOperator final : public Operator {
       }));
     }
     return true;
+  }
+
+  // Returns false if `delta` would be too large.
+  static StatusOr<bool> ReadLog(const ViewHeader& header, Frame& frame, ViewDelta& delta,
+                                MemoryCharge& charge) {
+    ViewLogReader log(header, delta);
+    const auto should_read = [&](std::string_view /*key*/) {
+      frame.CountReadRows(1);
+      return log.GetMemorySize() <= kMaxDeltaSize && charge.Resize(log.GetMemorySize()).ok();
+    };
+    TL_ASSIGN_OR_RETURN(const bool has_all_entries, log.ReadEntries(should_read));
+    if (!has_all_entries) return false;
+    TL_ASSIGN_OR_RETURN(const bool is_resolved, log.ResolveIncrements(2 * kMaxDeltaSize));
+    return is_resolved && charge.Resize(log.GetMemorySize()).ok();
   }
 
   KeyRange GetStoredRange(const KeyInterval& interval) const {

@@ -3,6 +3,8 @@
 #include <absl/strings/str_replace.h>
 #include <re2/re2.h>
 
+#include "base/node_memory.h"
+#include "io/fiber.h"
 #include "tests/simulation/aggregator/forced_recovery_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -27,6 +29,11 @@ class MaterializedViewTest : public ForcedRecoveryTest {
         "CREATE MATERIALIZED VIEW totals AS SELECT category, MIN(stock) AS lowest, SUM(stock) AS "
         "total "
         "FROM items GROUP BY category");
+  }
+
+  void TearDown() override {
+    SetMemoryBudget(kDefaultMemoryBudget);
+    ForcedRecoveryTest::TearDown();
   }
 
   void WaitForMerge() { cluster_->RunFor(6s); }
@@ -241,6 +248,78 @@ TEST_F(MaterializedViewTest, ReaderNeedsPrivilegesOnlyOnTheView) {
   Execute("GRANT SELECT, CREATE VIEW ON shop.* TO reader");
   EXPECT_THAT(reader.Query("CREATE MATERIALIZED VIEW v AS SELECT COUNT(*) FROM items"),
               HasSubstr("INDEX command denied"));
+}
+
+TEST_F(MaterializedViewTest, IdleViewsHoldNoFibers) {
+  const auto count_available_fibers = [] {
+    io::SetFiberLimit(4000);
+    io::FiberGroup fibers(/*loop=*/nullptr);
+    while (io::CanStartFibers(1)) fibers.Start([] { io::FiberEvent().Wait(); });
+    io::SetFiberLimit(SIZE_MAX);
+    return static_cast<int>(fibers.size());
+  };
+  constexpr int kViewCount = 15;
+  const int old_count = count_available_fibers();
+  for (int i = 0; i < kViewCount; ++i) {
+    Execute(
+        fmt::format("CREATE MATERIALIZED VIEW v{0} AS SELECT note, COUNT(*) AS total FROM "
+                    "items WHERE stock > {0} GROUP BY note",
+                    i));
+  }
+  Execute("UPDATE items SET stock = stock * 2");
+  WaitForMerge();
+  EXPECT_EQ(Query("SELECT SUM(UNMERGED_ENTRY_COUNT) FROM information_schema.MATERIALIZED_VIEWS"),
+            "0");
+  EXPECT_LT(old_count - count_available_fibers(), kViewCount);
+}
+
+TEST_F(MaterializedViewTest, RecoversFromARowThatExceedsTheMemoryBudget) {
+  constexpr std::string_view kQuery =
+      "SELECT body->>'$.status' AS status, COUNT(*) AS total, MAX(id) AS id FROM documents GROUP "
+      "BY 1";
+  const std::string ordered_query = fmt::format("{} ORDER BY 1", kQuery);
+  Execute("DROP MATERIALIZED VIEW totals");
+  Execute(
+      "CREATE TABLE documents (owner INT, id INT, body LONGTEXT, PRIMARY KEY (owner, id), SHARD "
+      "KEY (owner))");
+  Execute("INSERT INTO documents SELECT 1, n, JSON_OBJECT('status', n % 2) FROM numbers");
+  Execute(fmt::format("CREATE MATERIALIZED VIEW statuses AS {}", kQuery));
+  // The tree of this document is estimated at 30 MB.
+  SetMemoryBudget(size_t{24} << 20);
+  Execute(
+      R"(INSERT INTO documents VALUES (1, 0, CONCAT('{"status":2,"a":[', REPEAT('[[[]]],', 100000), '1]}')))");
+  EXPECT_THAT(Query(ordered_query), StartsWith("ERROR 1041"));
+  // The log must not grow behind the row.
+  Execute("DELETE FROM documents WHERE id > 90");
+  cluster_->RunFor(30s);
+  EXPECT_EQ(QueryViewStatus(), "building,0");
+  Execute("DELETE FROM documents WHERE id = 0");
+  EXPECT_EQ(Query(ordered_query), "0,45,90;1,45,89");
+  cluster_->RunFor(70s);
+  EXPECT_EQ(Query(ordered_query), "0,45,90;1,45,89");
+  EXPECT_EQ(CountReadRows(ordered_query), 2);
+  // The old value counts are gone too.
+  Execute("DELETE FROM documents WHERE id > 80");
+  WaitForMerge();
+  EXPECT_EQ(Query(ordered_query), "0,40,80;1,40,79");
+}
+
+TEST_F(MaterializedViewTest, MergesShortEntriesOfLargeRowsInSmallBatches) {
+  Execute("DROP MATERIALIZED VIEW totals");
+  Execute(
+      "CREATE TABLE documents (owner INT, id INT, kind INT, body LONGTEXT, PRIMARY KEY (owner, "
+      "id), SHARD KEY (owner))");
+  Execute(
+      "CREATE MATERIALIZED VIEW sizes AS SELECT kind, SUM(LENGTH(body)) AS total FROM documents "
+      "GROUP BY kind");
+  Execute("INSERT INTO documents SELECT 1, n, n, REPEAT('x', 200000) FROM numbers");
+  WaitForMerge();
+  ASSERT_EQ(QueryViewStatus(), "ready,0");
+  SetMemoryBudget(size_t{16} << 20);
+  Execute("INSERT INTO documents SELECT 1, -n, n, 'x' FROM numbers");
+  WaitForMerge();
+  EXPECT_EQ(QueryViewStatus(), "ready,0");
+  EXPECT_EQ(Query("SELECT SUM(total) FROM sizes"), "20000100");
 }
 
 }  // namespace
