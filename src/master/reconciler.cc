@@ -153,6 +153,11 @@ class Reconciler {
   void RemoveSurplusCopies(const Node& home, Partition& partition) {
     const bool is_pair_complete =
         HasAvailableCopy(partition, home.id()) && HasAvailableCopy(partition, home.partner_id());
+    const auto awaits_copy = [&](NodeId leaf_id) {
+      return IsActiveMember(leaf_id) && !HasAvailableCopy(partition, leaf_id);
+    };
+    // Until a rebuild has ended, the copy of a leaf that returns may be the only complete one.
+    const bool awaits_rebuild = awaits_copy(home.id()) || awaits_copy(home.partner_id());
     for (int index = partition.copies_size() - 1; index >= 0; --index) {
       const Copy& copy = partition.copies(index);
       const NodeId leaf_id = copy.node_id();
@@ -161,8 +166,9 @@ class Reconciler {
       // A stale copy is kept while there is only one other, since it may catch up from the log.
       // And a primary that restarts before it has logged the drop needs that copy as evidence.
       const Node* leaf = FindLeaf(leaf_id);
-      const bool is_gone = leaf == nullptr || (lost_node_ids_.contains(leaf_id) &&
-                                               leaf->assignment() == Node::REMOVING);
+      const bool is_gone =
+          leaf == nullptr || (lost_node_ids_.contains(leaf_id) &&
+                              leaf->assignment() == Node::REMOVING && !awaits_rebuild);
       if (is_pair_complete ||
           (!copy.in_sync() && (is_gone || CountAvailableCopies(partition, *this) >= 2))) {
         RemoveCopy(leaf_id, *this, &partition);

@@ -128,6 +128,26 @@ TEST_F(OperationsTest, RemovesSeveralLeavesOrNone) {
   for (int i = 0; i < 4; ++i) EXPECT_EQ(CountPrimaries(cluster_->GetLeaf(i)), 8);
 }
 
+TEST_F(OperationsTest, LeafThatCrashesDuringItsRemovalCanStillTakeOver) {
+  StartCluster();
+  SimulatedNode& lost_leaf = cluster_->GetLeaf(0);
+  SimulatedNode& crashed_leaf = cluster_->GetLeaf(1);
+  // The new copies stay incomplete.
+  for (const int index : {2, 3}) {
+    cluster_->fabric().SetBlocked(lost_leaf.name(), cluster_->GetLeaf(index).name(), true);
+  }
+  ASSERT_EQ(RemoveLeaves({lost_leaf.name(), crashed_leaf.name()}), OkStatus());
+  crashed_leaf.Kill();
+  cluster_->RunFor(seconds(8));
+  lost_leaf.Kill();
+  cluster_->StartNode(crashed_leaf);
+  cluster_->RunFor(seconds(10));
+  for (PartitionId id = 0; id < cluster_->GetMap().partition_count(); ++id) {
+    EXPECT_TRUE(cluster_->IsServing(id)) << id;
+  }
+  EXPECT_EQ(CountEvents("node_removed"), 2);
+}
+
 TEST_F(OperationsTest, ForcedRemovalOfALostDiskKeepsTheLeafThatReplacedIt) {
   StartCluster({.witness_log_limit = 0});
   SimulatedNode& stale = cluster_->GetLeaf(0);
