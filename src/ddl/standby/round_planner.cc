@@ -81,6 +81,8 @@ class RoundPlanner {
     StandbyRound round;
     TL_ASSIGN_OR_RETURN(round.point, FindPoint(max_timestamp));
     const Status status = CheckStandbySource(round.point, *resources_.control_client->GetMap());
+    // A promotion must not give up writes that it can apply after FINALIZE UPGRADE.
+    if (state_.is_promoting()) TL_RETURN_IF_ERROR(status);
     if (!status.ok()) return MakeErrorFromText(errors::kRetryable, GetMessage(status));
     TL_RETURN_IF_ERROR(SelectActivation(round.point.activation_id()));
     for (PartitionId id = 0; id < progress_.size(); ++id) {

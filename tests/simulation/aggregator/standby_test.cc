@@ -291,6 +291,34 @@ TEST_F(StandbyTest, StopsAtAGapUntilTheArchiveHasNewBaseCopies) {
   EXPECT_EQ(DumpDatabase("shop"), dump);
 }
 
+TEST_F(StandbyTest, PromotionNeedsTheClusterVersionOfTheLastWrites) {
+  const auto install_next_release = [this] {
+    const ClusterVersion version = GetCurrentRelease().versions.max;
+    for (simulation::SimulatedNode& node : cluster_->nodes()) {
+      node.Kill();
+      node.options().agent.release = {"next", {version, version + 1}};
+      cluster_->StartNode(node);
+      ExpectHealthy();
+    }
+    client_ = Connect(0, "");
+  };
+  StartSource();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  install_next_release();
+  SwitchToNewStandby();
+  install_next_release();
+  RunBothClusters(3s);
+  SwitchCluster();
+  Execute("FINALIZE UPGRADE");
+  Execute("INSERT INTO shop.t VALUES (1)");
+  RunBothClusters(3s);
+  SwitchCluster();
+  ASSERT_THAT(Query("PROMOTE STANDBY"), testing::HasSubstr("upgrade it"));
+  Execute("FINALIZE UPGRADE");
+  PromoteStandby();
+  EXPECT_EQ(Query("SELECT id FROM t"), "1");
+}
+
 TEST_F(StandbyTest, FollowsTheRestoreOfALostPair) {
   options_.leaf_count = 4;
   StartSource();
