@@ -37,7 +37,7 @@ bool FitsType(ValueKind kind, const DataType& type) {
 }
 
 // Replaces a text by the narrowest of an integer, a DECIMAL and a DOUBLE that is as wide as `type`.
-void ParseNumber(const DataType& type, Value* value) {
+void ParseNumber(const DataType& type, Usage usage, Value* value) {
   const std::string_view text = value->GetString();
   NumberSyntax syntax{};
   if (type.IsInteger()) {
@@ -54,8 +54,11 @@ void ParseNumber(const DataType& type, Value* value) {
     }
   }
   const double number = ParseDoublePrefix(text, &syntax);
-  if (syntax == NumberSyntax::kComplete || std::abs(number) == std::numeric_limits<double>::max())
+  // Text that overflows stays text for a column, which then reports the overflow.
+  const bool is_clamped = std::abs(number) == std::numeric_limits<double>::max();
+  if (syntax == NumberSyntax::kComplete || (is_clamped && usage != Usage::kInput)) {
     value->SetDouble(number);
+  }
 }
 
 // Such text fits, and stays text if another value does not fit.
@@ -104,7 +107,7 @@ void ParseValue(const ParameterType& derived, const ConversionContext& context, 
   } else if (is_text && type.IsNumeric() && type.id != TypeId::kBit) {
     // A YEAR column stores '0' as 2000, and 0 as 0000.
     if (type.id == TypeId::kYear && derived.usage == Usage::kInput) return;
-    if (!ReadsIntegerPrefix(derived, *value)) ParseNumber(type, value);
+    if (!ReadsIntegerPrefix(derived, *value)) ParseNumber(type, derived.usage, value);
   }
 }
 

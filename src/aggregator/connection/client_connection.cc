@@ -124,6 +124,9 @@ Status ClientConnection::AdmitStatement(std::string_view text) {
   if (is_command_interrupted_) [[unlikely]] {
     return MakeError(errors::kInterrupted, "Query execution was interrupted");
   }
+  if (has_unreported_rollback_) [[unlikely]] {
+    TL_RETURN_IF_ERROR(ReportRollback(text));
+  }
   if (!ExceedsCommandLimit(fibers_->size()) || CanEndWaits(text, session_->settings())) [[likely]] {
     return OkStatus();
   }
@@ -315,6 +318,7 @@ void ClientConnection::LogIn(const StatusOr<mysql::LoginRequest>& request) {
 
 void ClientConnection::StartSession(const Identity& identity) {
   statements_.Clear();
+  has_unreported_rollback_ = false;
   session_.emplace(thread_, identity);
 }
 
@@ -339,12 +343,31 @@ Status ClientConnection::ConfigureSession(const mysql::LoginRequest& request) {
 }
 
 Status ClientConnection::UseDatabase(std::string_view name) {
-  return session_->RunCommand([&]() -> Status {
+  return RunSessionCommand([&]() -> Status {
     if (session_->identity().is_dump_program) {
       TL_RETURN_IF_ERROR(GeneratedTableReader(&*session_).ConfirmCatalog());
     }
     return session_->UseDatabase(DecodeName(name));
   });
+}
+
+Status ClientConnection::RunSessionCommand(absl::FunctionRef<Status()> command) {
+  const bool was_open = session_->transaction().IsOpen();
+  Status status = session_->RunCommand(command);
+  has_unreported_rollback_ |= was_open && HasErrorCode(status, errors::kRetryable);
+  return status;
+}
+
+// In MySQL, only a statement can end a transaction. So drivers ignore the error of
+// COM_STMT_PREPARE, and would commit the rest of the transaction.
+Status ClientConnection::ReportRollback(std::string_view text) {
+  const std::string word = ReadFirstWord(text, session_->settings());
+  if (word == "show") return OkStatus();
+  has_unreported_rollback_ = false;
+  if (word == "rollback" || word == "begin" || word == "start") return OkStatus();
+  return MakeError(errors::kRetryable,
+                   "The transaction was rolled back by the error of an earlier command; try "
+                   "restarting transaction");
 }
 
 void ClientConnection::RunCommand(std::string_view message) {
@@ -366,7 +389,7 @@ void ClientConnection::RunCommand(std::string_view message) {
       return ExecuteStatement(arguments);
     case Command::kPrepareStatement:
     case Command::kFieldList: {
-      const Status status = session_->RunCommand([&] {
+      const Status status = RunSessionCommand([&] {
         return command == Command::kFieldList ? ListFields(arguments) : PrepareStatement(arguments);
       });
       if (status.ok()) return;
@@ -544,10 +567,10 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
     TL_ASSIGN_OR_RETURN(statement, statements_.Find(reader.ReadFixed<uint32_t>()));
     statement->cursor.reset();
     if (mysql::RequestsCursor(reader.remaining())) result.set_cursor(statements_.CreateCursor());
-    const Status status = !statement->long_data_status.ok()
-                              ? statement->long_data_status
-                              : mysql::ReadParameters(reader.remaining(), capabilities_,
-                                                      &statement->parameters, &parameters_);
+    // A driver sends new parameter types only once, so they count even if the execution fails.
+    Status status = statement->long_data_status;
+    status.Update(mysql::ReadParameters(reader.remaining(), capabilities_, &statement->parameters,
+                                        &parameters_));
     statements_.ClearLongData(*statement);
     TL_RETURN_IF_ERROR(status);
     TL_RETURN_IF_ERROR(AdmitStatement(statement->prepared->text()));

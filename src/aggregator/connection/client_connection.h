@@ -79,6 +79,10 @@ class ClientConnection final : private ClientChannel::Handler {
   Status ConfigureSession(const mysql::LoginRequest& request);
   Status UseDatabase(std::string_view name);
   void RunCommand(std::string_view message);
+  // Runs `command`, which is not a statement, in the session.
+  Status RunSessionCommand(absl::FunctionRef<Status()> command);
+  // Fails if the statement `text` would continue a transaction that such a command has ended.
+  Status ReportRollback(std::string_view text);
 
   ResultWriter CreateResultWriter(bool is_binary);
   // Runs `execute` as one statement of the session, and finishes `result`. Another result follows
@@ -128,6 +132,7 @@ class ClientConnection final : private ClientChannel::Handler {
   bool waits_for_reserve_ = false;
   bool has_tls_state_ = false;
   bool is_command_interrupted_ = false;
+  bool has_unreported_rollback_ = false;
 };
 
 }  // namespace twinleaf::aggregator

@@ -25,6 +25,13 @@ TEST_F(TransactionControlTest, RetryableErrorOfAnyCommandRollsBack) {
     ASSERT_EQ(client->Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
     client->SendCommand(command);
     ASSERT_THAT(client->ReadAnswer(), IsError(1213));
+    // A driver that has ignored the error must not commit the rest of the transaction.
+    EXPECT_THAT(client->Query("INSERT INTO items VALUES (2, 'b')"), IsError(1213));
+    EXPECT_EQ(client->Query("SELECT id FROM items"), "");
+    client->Query("BEGIN");
+    client->SendCommand(command);
+    ASSERT_THAT(client->ReadAnswer(), IsError(1213));
+    EXPECT_EQ(client->Query("ROLLBACK"), "OK");
     EXPECT_EQ(client->Query("SELECT id FROM items"), "");
   }
 }
