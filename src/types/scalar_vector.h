@@ -22,6 +22,11 @@ struct ScalarFormat {
   bool IsExactNumber() const { return IsInteger() || kind == ValueKind::kDecimal; }
   bool IsTemporal() const { return kind >= ValueKind::kDate && kind <= ValueKind::kTime; }
 
+  // Returns whether `value.GetInt()` is the scalar of the number, date or time `value`.
+  bool Represents(const Value& value) const {
+    return value.IsScalar(kind, scale) && (kind != ValueKind::kUint || value.GetInt() >= 0);
+  }
+
   void DecodeScalar(int64_t scalar, Value* value) const {
     if (dictionary != nullptr) {
       *value = (*dictionary)[scalar];

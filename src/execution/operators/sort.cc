@@ -48,8 +48,8 @@ class SortBuffer {
     const ScalarVector* const values = batch.GetColumn(key.slot);
     if (values == nullptr) return;
     const ScalarFormat format = values->format;
-    const bool are_scalars_ordered = (format.IsExactNumber() || format.IsTemporal()) &&
-                                     last_first_key_.IsScalar(format.kind, format.scale);
+    const bool are_scalars_ordered =
+        (format.IsExactNumber() || format.IsTemporal()) && format.Represents(last_first_key_);
     const int64_t last = last_first_key_.GetInt();
     ScalarVector is_needed;
     for (size_t i = 0, count = batch.row_count(); i < count; ++i) {

@@ -150,7 +150,7 @@ class Extreme final : public Accumulator {
     for (size_t i = 0; i < states.size(); ++i) {
       AggregateState& state = *states[i];
       bool keeps_value = sign == 0 && state.count > 0;
-      if (are_scalars_ordered && state.value.IsScalar(format.kind, format.scale)) {
+      if (are_scalars_ordered && format.Represents(state.value)) {
         keeps_value |= sign > 0 ? values.scalars[i] <= state.value.GetInt()
                                 : values.scalars[i] >= state.value.GetInt();
       }
