@@ -35,13 +35,15 @@ StatusOr<size_t> BatchedCall::Lookups::FindOrAddLookup() {
   return lookup;
 }
 
-Status BatchedCall::Lookups::RouteLookups(PartitionFinder::Batch& searches) {
-  TL_RETURN_IF_ERROR(searches.RunSearches());
+Status BatchedCall::Lookups::RouteLookups() {
+  if (!partition_searches_) return OkStatus();
+  TL_RETURN_IF_ERROR(partition_searches_->RunSearches());
   for (size_t i = 0; i < unrouted_lookups_.size(); ++i) {
     const auto& [lookup, inputs] = unrouted_lookups_[i];
-    AddArguments(lookup, inputs, searches.GetTargets(i));
+    AddArguments(lookup, inputs, partition_searches_->GetTargets(i));
   }
   unrouted_lookups_.clear();
+  partition_searches_.reset();
   return OkStatus();
 }
 
@@ -55,8 +57,7 @@ void BatchedCall::Lookups::AddArguments(size_t lookup, std::string_view inputs,
 }
 
 Status BatchedCall::Lookups::FetchRows(size_t max_size) {
-  if (partition_searches_) TL_RETURN_IF_ERROR(RouteLookups(*partition_searches_));
-  partition_searches_.reset();
+  TL_RETURN_IF_ERROR(RouteLookups());
   TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
   TL_ASSIGN_OR_RETURN(const CallResultPointer result,
                       owner_.call_.Start(frame_, MakeTargets(arguments_), /*is_last=*/false));

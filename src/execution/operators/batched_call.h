@@ -39,6 +39,9 @@ class BatchedCall {
     bool HasPendingLookups() const { return fetched_count_ < chains_.size(); }
     // Whether the arguments of the pending lookups fill a call.
     bool IsCallFull() const { return argument_size_ >= kMaxArgumentSize; }
+    // Finds the partitions of the pending lookups that need a lookup index for it.
+    Status RouteLookups();
+    // Complete only after RouteLookups().
     const PartitionArguments& arguments() const { return arguments_; }
 
     // Runs the pending lookups. It overwrites the slots of the outputs. Once GetUsedSize() exceeds
@@ -58,7 +61,6 @@ class BatchedCall {
    private:
     static constexpr size_t kMaxArgumentSize = size_t{1} << 20;
 
-    Status RouteLookups(PartitionFinder::Batch& searches);
     void AddArguments(size_t lookup, std::string_view inputs, const Targets& targets);
     size_t GetIndexSize() const { return input_size_ + chains_.GetHeapSize(); }
 

@@ -81,8 +81,9 @@ class BatchedJoinOperator : public Operator {
     for (int equal_count = 0; equal_count < kMaxEqualAttemptCount;) {
       Joiner joiner(*this, frame, consume);
       TL_RETURN_IF_ERROR(left_->Run(frame, [&] { return joiner.AddLeftRow(); }));
-      if (joiner.lookups().arguments().empty()) return OkStatus();
+      if (!joiner.lookups().HasPendingLookups()) return OkStatus();
 
+      TL_RETURN_IF_ERROR(joiner.lookups().RouteLookups());
       equal_count = joiner.lookups().arguments() == previous_arguments ? equal_count + 1 : 0;
       previous_arguments = joiner.lookups().arguments();
       TL_RETURN_IF_ERROR(joiner.lookups().FetchRows());
