@@ -1,9 +1,11 @@
 #include "expression/json_table.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
 #include "base/errors.h"
+#include "types/coercion.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -39,6 +41,20 @@ void SetToNull(const JsonTableColumn& column, std::span<Value> slots) {
   for (const JsonTableColumn& child : column.columns) SetToNull(child, slots);
 }
 
+// MySQL ignores the text after a valid date or time, such as the Z of ISO 8601.
+Status AssignTemporal(const JsonTableColumn& column, ConversionContext context, Value* value) {
+  const auto has_trailing_text = [](const auto& parsed) {
+    return parsed && parsed->has_trailing_text;
+  };
+  context.strict = column.type.HasDate() ? !has_trailing_text(ConvertToDateTime(*value, context))
+                                         : !has_trailing_text(ConvertToTime(*value, context));
+  TL_RETURN_IF_ERROR(
+      AssignToColumn(GetLiteralType(*value), column.type, {column.name}, context, value));
+  const bool is_out_of_range =
+      std::ranges::count(context.warnings.stored(), errors::kOutOfRange.number, &Warning::code) > 0;
+  return is_out_of_range ? MakeError(errors::kOutOfRange, "Out of range value") : OkStatus();
+}
+
 }  // namespace
 
 StatusOr<Value> ConvertJsonTableValue(const JsonDocument& document, const JsonTableColumn& column,
@@ -59,10 +75,11 @@ StatusOr<Value> ConvertJsonTableValue(const JsonDocument& document, const JsonTa
   ConversionContext strict_context{.time_zone = context.time_zone,
                                    .statement_time = context.statement_time,
                                    .strict = !type.HasMembers()};
-  Status status =
-      AssignToColumn(GetLiteralType(value), type, {column.name}, strict_context, &value);
+  Status status = type.IsTemporal() ? AssignTemporal(column, strict_context, &value)
+                                    : AssignToColumn(GetLiteralType(value), type, {column.name},
+                                                     strict_context, &value);
   if (type.IsNumeric() && is_text && !HasErrorCode(status, errors::kOutOfRange) &&
-      (!status.ok() ||
+      (!status.ok() || (type.id != TypeId::kDecimal && text.value_or("").ends_with(' ')) ||
        (type.IsInteger() && text.value_or("").find_first_of(".eE") != std::string::npos))) {
     return MakeError(errors::kInvalidJsonCast, "Invalid JSON value for CAST to {} from column {}",
                      FormatType(type), column.name);
