@@ -46,20 +46,25 @@ bool HasLimit(const sql::Query& query) {
          (parenthesized != nullptr && query.order_by.empty() && HasLimit(**parenthesized));
 }
 
-// A locking read also locks what its subqueries read, unless it names its tables or skips rows.
-std::optional<plan::RowLock> GetDefaultLock(const sql::LockingClause& clause,
-                                            bool locks_all_reads) {
+}  // namespace
+
+std::optional<plan::RowLock> StatementPlanner::GetDefaultLock(const sql::Query& query,
+                                                              bool locks_all_reads) {
   using Wait = sql::LockingClause::Wait;
-  if (!locks_all_reads && (clause.mode == sql::LockingClause::Mode::kNone ||
-                           !clause.tables.empty() || clause.wait == Wait::kSkipLocked)) {
+  const sql::LockingClause& clause = query.locking;
+  const bool has_clause = clause.mode != sql::LockingClause::Mode::kNone;
+  if (const auto* parenthesized = std::get_if<sql::QueryPointer>(&query.body);
+      parenthesized != nullptr && !has_clause) {
+    return GetDefaultLock(**parenthesized, locks_all_reads);
+  }
+  if (!locks_all_reads &&
+      (!has_clause || !clause.tables.empty() || clause.wait == Wait::kSkipLocked)) {
     return std::nullopt;
   }
   return plan::RowLock{access::LockMode::kShared, clause.wait == Wait::kNoWait
                                                       ? plan::RowLock::Wait::kNoWait
                                                       : plan::RowLock::Wait::kWait};
 }
-
-}  // namespace
 
 Status StatementPlanner::Plan(const sql::Query& query, bool is_for_variables) {
   return PlanSelect(query, is_for_variables, /*counts_found_rows=*/false);
@@ -91,7 +96,7 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
     bound->limit->reads_all_rows = true;
     bound->limit.swap(bound->counting_limit);
   }
-  logical_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);
+  logical_.default_lock = GetDefaultLock(query, context_.locks_all_reads);
   result_.has_locking_read |= context_.locks_all_reads;
   auto& body = result_.statement.body.emplace<plan::Query>();
   OrderLimitedRows(*bound, logical_);

@@ -68,6 +68,8 @@ class StatementPlanner {
   Status Finish(const LogicalQuery& query, plan::NodePointer* root, SlotSet required,
                 std::span<plan::WriteTarget> targets);
 
+  // A locking read also locks what its subqueries read, unless it names its tables or skips rows.
+  static std::optional<plan::RowLock> GetDefaultLock(const sql::Query& query, bool locks_all_reads);
   Status PlanSelect(const sql::Query& query, bool is_for_variables, bool counts_found_rows);
   // Makes `body` count the rows of `query` without its LIMIT first, in the same snapshot.
   Status AddFoundRowCount(sql::Query query, plan::Query& body);

@@ -57,9 +57,11 @@ Status TransactionControl::RunAtomically(absl::FunctionRef<Status()> write) {
     if (!status.ok() && IsOpen()) TL_RETURN_IF_ERROR(data_->RollbackToSavepoint(savepoint));
     return status;
   }
+  const bool had_assigned_isolation = HasAssignedReadCommitted();
   next_isolation_ = access::Isolation::kReadCommitted;
   next_is_read_only_ = false;
   Begin();
+  has_assigned_isolation_ = had_assigned_isolation;
   Status status = write();
   if (status.ok()) return Commit();
   Rollback();
@@ -86,11 +88,15 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   const bool is_commit = statement.kind == Kind::kCommit;
   if (!statement.and_chain) return EndTransaction(is_commit);
   has_dump_snapshot_ = false;
-  if (IsOpen()) {
-    TL_RETURN_IF_ERROR(EndTransaction(is_commit));
-    TL_RETURN_IF_ERROR(ConfigureNextTransaction(isolation_, is_read_only_));
+  if (!IsOpen()) {
+    Begin();
+    return OkStatus();
   }
+  const bool had_assigned_isolation = has_assigned_isolation_;
+  TL_RETURN_IF_ERROR(EndTransaction(is_commit));
+  TL_RETURN_IF_ERROR(ConfigureNextTransaction(isolation_, is_read_only_));
   Begin();
+  has_assigned_isolation_ = had_assigned_isolation;
   return OkStatus();
 }
 

@@ -77,13 +77,15 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
     stream.partition_key.push_back({statement_.slots.MakeReference(source.first_slot + position)});
   }
   stream.AddEqualities(conjuncts);
+  const std::optional<plan::RowLock> lock = source.lock ? source.lock : statement_.default_lock;
+  // This decides which subqueries TryLower() may run in the same fragment.
+  (lock ? stream.reads_latest_rows : stream.reads_snapshot) = true;
   ExpressionList filters;
   for (const Expression& conjunct : conjuncts) {
     TL_ASSIGN_OR_RETURN(const Expression lowered, expressions_.TryLower(conjunct, stream));
     (lowered ? filters : stream.residual).push_back(lowered ? lowered : conjunct);
   }
   stream.AddEqualities(filters);
-  const std::optional<plan::RowLock> lock = source.lock ? source.lock : statement_.default_lock;
   const bool locks_ranges = lock && lock->wait != plan::RowLock::Wait::kSkipLocked;
   optimizer::Estimator* const estimator = GetEstimator(costs_);
   optimizer::OrderRequest scan_order{order.keys, order.has_limit, locks_ranges,
@@ -109,7 +111,6 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
   locks_whole_table_ |= source.lock && path.ranges.empty() && path.alternatives.empty();
   plan::Scan scan{source.table, path.index, std::move(path.ranges), path.direction};
   scan.lock = lock;
-  (lock ? stream.reads_latest_rows : stream.reads_snapshot) = true;
   if (scan.lock) scan.lock->is_acquired = source.acquires_locks;
   scan.alternatives = std::move(path.alternatives);
   scan.stops_early = order.has_limit && (order.keys.empty() || path.is_ordered);

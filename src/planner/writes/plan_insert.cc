@@ -398,7 +398,8 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   insert->writes_parents_first = needs_order &&
                                  insert->on_duplicate == plan::Insert::OnDuplicate::kFail &&
                                  !(insert->is_ignore && HasDefinedOrder(*query));
-  if (context_.reads_summaries_from_snapshot && IsSummary(*query)) logical_.default_lock.reset();
+  if (context_.reads_summaries_from_snapshot && IsSummary(*query))
+    logical_.default_lock = GetDefaultLock(*statement.query, /*locks_all_reads=*/false);
   return FinishInsert({.sources = {MakeDerivedSource(query)}}, values, *insert);
 }
 
