@@ -31,7 +31,9 @@ void CollectTableDependencies(const Source& source, const SlotSet& compared_slot
   }
 }
 
-void CollectDerivedDependencies(const Source& source, std::vector<Dependency>* dependencies) {
+// `preserved_slots` decide whether an outer join replaces the rows of `source` with NULL.
+void CollectDerivedDependencies(const Source& source, const SlotSet& preserved_slots,
+                                std::vector<Dependency>* dependencies) {
   const LogicalQuery& query = *source.query;
   CollectDependencies(query.from, nullptr, dependencies);
   SlotSet key;
@@ -44,6 +46,8 @@ void CollectDerivedDependencies(const Source& source, std::vector<Dependency>* d
     ++selected_key_count;
   }
   if (query.is_grouped && selected_key_count == query.group_keys.size()) {
+    if (key.empty()) key = preserved_slots;
+    AddAll(source.lateral_slots, &key);
     dependencies->push_back({key, source.slots});
   }
   for (const Output& output : query.outputs) {
@@ -78,7 +82,7 @@ void CollectDependencies(const JoinGroup& group, const SlotSet* nullable_slots,
     if (source->kind == Source::Kind::kTable) {
       CollectTableDependencies(*source, compared_slots, dependencies);
     } else if (source->kind == Source::Kind::kDerived) {
-      CollectDerivedDependencies(*source, dependencies);
+      CollectDerivedDependencies(*source, preserved_slots, dependencies);
     } else if (source->kind == Source::Kind::kOuterJoin) {
       CollectDependencies(source->group, &source->slots, dependencies);
     }
