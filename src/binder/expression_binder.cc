@@ -244,8 +244,13 @@ StatusOr<Expression> ExpressionBinder::BindOperator(const sql::Expression& node,
                             call->IsCall(FunctionId::kSubtract) && call->type().is_unsigned;
     return needs_sign ? MakeCall(FunctionId::kSignedSubtract, call->arguments()) : call;
   }
-  TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
-  return CompareRows(node.op, rows[0], rows[1], state_.IsStored());
+  TL_ASSIGN_OR_RETURN(auto rows, BindComparedRows(node.arguments, scope));
+  LogicalQueryPointer volatile_fields;
+  if (rows[0].size() > 1) {
+    TL_ASSIGN_OR_RETURN(volatile_fields, subqueries_.ExtractVolatileFields(rows));
+  }
+  TL_ASSIGN_OR_RETURN(Expression result, CompareRows(node.op, rows[0], rows[1], state_.IsStored()));
+  return subqueries_.AttachVolatileFields(volatile_fields, std::move(result));
 }
 
 StatusOr<Expression> ExpressionBinder::BindIn(const sql::Expression& node, Scope& scope) {
@@ -257,8 +262,10 @@ StatusOr<Expression> ExpressionBinder::BindIn(const sql::Expression& node, Scope
     if (field->type().id != TypeId::kYear || is_list || node.arguments.size() == 2) continue;
     field = expression::MakeCast(field, DataType::BigInt());
   }
-  const LogicalQueryPointer volatile_fields =
-      left.size() > 1 ? subqueries_.ExtractVolatileFields(left) : nullptr;
+  LogicalQueryPointer volatile_fields;
+  if (left.size() > 1) {
+    TL_ASSIGN_OR_RETURN(volatile_fields, subqueries_.ExtractVolatileFields(rows));
+  }
   ExpressionList terms;
   if (is_list) terms.push_back(left[0]);
   for (const ExpressionList& item : std::span(rows).subspan(1)) {

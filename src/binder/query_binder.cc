@@ -20,6 +20,7 @@
 #include "binder/set_operation_binder.h"
 #include "expression/coercion/coercion.h"
 #include "expression/coercion/literal_checks.h"
+#include "logical/volatile_tables.h"
 
 namespace twinleaf::binder {
 namespace {
@@ -116,7 +117,7 @@ Status QueryBinder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order,
       key = ConvertTo(key, MergeTypes(key->type(), DataType::Null()));
     }
     key = RestoreExtremumMembers(key, query);
-    if (key->HasAny(expression::kUsesColumns | expression::kVolatile)) {
+    if (key->HasAny(expression::kUsesColumns) || IsVolatile(key, statement_)) {
       query.order.push_back({expression::ConvertComputedTimestamp(key), item.is_descending});
     }
   }

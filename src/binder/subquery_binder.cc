@@ -94,7 +94,7 @@ StatusOr<Expression> SubqueryBinder::BindQuantified(const sql::Expression& node,
     if (declared_types[i] == right[i]->type()) continue;
     TL_ASSIGN_OR_RETURN(right[i], MakeQuotient(right[i], declared_types[i]));
   }
-  const LogicalQueryPointer volatile_fields = ExtractVolatileFields(left);
+  TL_ASSIGN_OR_RETURN(const LogicalQueryPointer volatile_fields, ExtractVolatileFields({&left, 1}));
   const bool is_not_in = node.is_all && node.op == Operator::kNotEqual;
   TL_ASSIGN_OR_RETURN(subquery.value, CompareRows(is_not_in ? Operator::kEqual : node.op, left,
                                                   right, state_.IsStored()));
@@ -109,15 +109,38 @@ StatusOr<Expression> SubqueryBinder::BindQuantified(const sql::Expression& node,
   return any;
 }
 
-LogicalQueryPointer SubqueryBinder::ExtractVolatileFields(ExpressionList& fields) {
+StatusOr<LogicalQueryPointer> SubqueryBinder::ExtractVolatileFields(
+    std::span<ExpressionList> rows) {
   if (state_.context.catalog == nullptr || state_.stored_expression_depth > 0)
     return nullptr;  // No subqueries there.
   LogicalQueryPointer query;
-  for (Expression& field : fields) {
-    if (!field->HasAny(expression::kVolatile)) continue;
-    if (query == nullptr) query = std::make_shared<LogicalQuery>(LogicalQuery{.is_volatile = true});
-    AddOutput(field, {.name = "operand"}, {}, *query, statement_.slots);
-    field = MakeOutputReference(query->outputs.back());
+  // All fields of a row subquery must come from one run. The outer join gives NULL for no row.
+  const auto join_row_subquery = [&](const Expression& node) -> Expression {
+    if (node->kind() != ExpressionKind::kSubquery) return nullptr;
+    const LogicalSubquery& row = statement_.subqueries[node->index()];
+    if (row.kind != plan::Subquery::Kind::kScalar || row.query->outputs.size() < 2) return node;
+    std::vector<SourcePointer>& sources = query->from.sources;
+    if (sources.empty() || sources.back()->group.sources[0]->query != row.query) {
+      const SourcePointer derived = MakeDerivedSource(row.query);
+      // The query reads no source of this block. AttachVolatileFields() takes these slots.
+      derived->lateral_slots = row.outer_slots;
+      row.query->runs_for_each_lookup = true;
+      sources.push_back(std::make_shared<Source>(
+          Source{.kind = Source::Kind::kOuterJoin, .slots = derived->slots, .group = {{derived}}}));
+    }
+    return expression::MakeColumn(row.value->index(), node->type(), row.value->label(),
+                                  node->coercibility());
+  };
+  for (ExpressionList& fields : rows) {
+    for (Expression& field : fields) {
+      const bool is_repeated = &fields == rows.data() || field->HasAny(expression::kUsesSubqueries);
+      if (!is_repeated || !IsVolatile(field, statement_)) continue;
+      if (query == nullptr)
+        query = std::make_shared<LogicalQuery>(LogicalQuery{.is_volatile = true});
+      TL_ASSIGN_OR_RETURN(field, expression::Rewrite(field, join_row_subquery));
+      AddOutput(field, {.name = "operand"}, {}, *query, statement_.slots);
+      field = MakeOutputReference(query->outputs.back());
+    }
   }
   return query;
 }
@@ -131,6 +154,10 @@ Expression SubqueryBinder::AttachVolatileFields(LogicalQueryPointer fields, Expr
   for (const Output& field : fields->outputs) {
     subquery.outer_slots.erase(field.slot);
     CollectSlots(field.value, &subquery.outer_slots);
+  }
+  for (const SourcePointer& row : fields->from.sources) {
+    AddAll(std::exchange(row->group.sources[0]->lateral_slots, {}), &subquery.outer_slots);
+    subquery.outer_slots = Subtract(subquery.outer_slots, row->slots);
   }
   subquery.query->from.sources.push_back(MakeDerivedSource(std::move(fields)));
   AddOutput(std::move(value), {.name = "comparison"}, {}, *subquery.query, statement_.slots);

@@ -21,9 +21,10 @@ class SubqueryBinder {
         expressions_(*expressions) {}
 
   StatusOr<Expression> BindQuantified(const sql::Expression& node, Scope& scope);
-  // A comparison can evaluate a field many times. So this moves the volatile ones among `fields`
-  // into a query of one row, which it returns. Returns null if there are none.
-  LogicalQueryPointer ExtractVolatileFields(ExpressionList& fields);
+  // A comparison can evaluate a field many times. So this moves the volatile fields of the
+  // first of `rows`, and the volatile subqueries of the others, into a query of one row, which it
+  // returns. Returns null if there are none.
+  StatusOr<LogicalQueryPointer> ExtractVolatileFields(std::span<ExpressionList> rows);
   // Returns `value`, which reads the result of ExtractVolatileFields(), as a subquery over that.
   Expression AttachVolatileFields(LogicalQueryPointer fields, Expression value);
 

@@ -73,4 +73,16 @@ std::vector<Source*> ListTables(const LogicalQuery& query) {
   return tables;
 }
 
+std::vector<LogicalQuery*> ListNestedBlocks(const LogicalQuery& query) {
+  std::vector<LogicalQuery*> blocks;
+  const auto add_blocks = [&](Source& source) {
+    if (source.query != nullptr) blocks.push_back(source.query.get());
+    for (const Branch& branch : source.branches) blocks.push_back(branch.query.get());
+    return true;
+  };
+  VisitQueryNodes(
+      query, [](const expression::Expression&) {}, add_blocks);
+  return blocks;
+}
+
 }  // namespace twinleaf::logical

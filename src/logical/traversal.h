@@ -20,6 +20,10 @@ void VisitAllNodes(const LogicalQuery& query, NodeVisitor visit);
 // Returns the stored tables of `query` and of its derived tables, but not those of subqueries.
 std::vector<Source*> ListTables(const LogicalQuery& query);
 
+// Returns the blocks of the derived tables and set operations of `query`, at any depth, but not
+// those of subqueries.
+std::vector<LogicalQuery*> ListNestedBlocks(const LogicalQuery& query);
+
 }  // namespace twinleaf::logical
 
 #endif  // TWINLEAF_LOGICAL_TRAVERSAL_H_

@@ -77,4 +77,16 @@ bool AssignsOuterVariable(const LogicalQuery& query, const LogicalStatement& sta
   });
 }
 
+bool IsVolatile(const Expression& value, const LogicalStatement& statement) {
+  if (value->HasAny(expression::kVolatile)) return true;
+  if (!value->HasAny(expression::kUsesSubqueries)) return false;
+  if (value->kind() == ExpressionKind::kSubquery) {
+    const LogicalSubquery& subquery = statement.subqueries[value->index()];
+    return subquery.query->is_volatile && !subquery.is_deterministic;
+  }
+  return std::ranges::any_of(value->arguments(), [&](const Expression& argument) {
+    return IsVolatile(argument, statement);
+  });
+}
+
 }  // namespace twinleaf::logical

@@ -15,6 +15,9 @@ void MarkVolatileTables(LogicalSubquery& subquery, const LogicalStatement& state
 // Returns whether the derived table `query` assigns a user variable that is read outside it.
 bool AssignsOuterVariable(const LogicalQuery& query, const LogicalStatement& statement);
 
+// Returns whether `value`, or a subquery of it, has a function like RAND().
+bool IsVolatile(const Expression& value, const LogicalStatement& statement);
+
 }  // namespace twinleaf::logical
 
 #endif  // TWINLEAF_LOGICAL_VOLATILE_TABLES_H_

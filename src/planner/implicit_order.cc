@@ -1,6 +1,7 @@
 #include "planner/implicit_order.h"
 
 #include <algorithm>
+#include <iterator>
 #include <type_traits>
 #include <utility>
 #include <vector>
@@ -128,6 +129,15 @@ void OrderLimitedRows(LogicalQuery& query, const LogicalStatement& statement) {
   for (const Slot slot : optimizer::GetOrderedKeySlots(source, path.index)) {
     if (slots.insert(slot).second) query.order.push_back({statement.slots.MakeReference(slot)});
   }
+}
+
+void OrderNestedLimitedRows(const LogicalQuery& root, const LogicalStatement& statement) {
+  std::vector<LogicalQuery*> blocks = ListNestedBlocks(root);
+  for (const logical::LogicalSubquery& subquery : statement.subqueries) {
+    if (subquery.kind != plan::Subquery::Kind::kExists) blocks.push_back(subquery.query.get());
+    std::ranges::copy(ListNestedBlocks(*subquery.query), std::back_inserter(blocks));
+  }
+  for (LogicalQuery* const block : blocks) OrderLimitedRows(*block, statement);
 }
 
 plan::NodePointer OrderSmallResult(const LogicalQuery& query, plan::NodePointer root,

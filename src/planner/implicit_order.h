@@ -5,13 +5,16 @@
 #include "planner/logical_names.h"
 
 // Without ORDER BY, MySQL returns rows in the order of the index that it reads, and applications
-// have come to rely on it. These functions restore that order across partitions for the outermost
-// query. See journal/design/implicit-order.md.
+// have come to rely on it. These functions restore that order across partitions.
+// See journal/design/implicit-order.md.
 namespace twinleaf::planner {
 
 // Gives `query` the order of an index if it takes the first rows of one table in several
 // partitions.
 void OrderLimitedRows(LogicalQuery& query, const LogicalStatement& statement);
+
+// Calls OrderLimitedRows() for the blocks within `root`, and for those of all subqueries.
+void OrderNestedLimitedRows(const LogicalQuery& root, const LogicalStatement& statement);
 
 // Returns `root`, the unresolved plan of `query`, with a plan::SortIfSmall if it needs one.
 plan::NodePointer OrderSmallResult(const LogicalQuery& query, plan::NodePointer root,

@@ -7,6 +7,7 @@
 #include "logical/functional_dependence.h"
 #include "logical/traversal.h"
 #include "optimizer/access_path/access_path.h"
+#include "optimizer/rewrite/limit_ties.h"
 
 namespace twinleaf::optimizer {
 namespace {
@@ -76,7 +77,25 @@ Status ChooseGroupRows(LogicalQuery& query, SlotTable& slots) {
   return OkStatus();
 }
 
+// Returns whether no two rows of `query` are equal in its sort keys.
+bool HasTotalOrder(const LogicalQuery& query) {
+  const auto is_sort_key = [&](const Expression& value) {
+    return std::ranges::any_of(query.order,
+                               [&](const OrderKey& key) { return IsSameValue(key.value, value); });
+  };
+  if (query.is_grouped) return std::ranges::all_of(query.group_keys, is_sort_key);
+  if (query.from.sources.size() != 1 || query.from.sources[0]->kind != Source::Kind::kTable)
+    return query.from.sources.empty();
+  const Source& source = *query.from.sources[0];
+  return std::ranges::all_of(source.table->GetPrimaryIndex().columns, [&](const auto& part) {
+    const Slot slot = source.first_slot + part.position;
+    return is_sort_key(expression::MakeColumn(slot, source.table->columns[part.position].type)) ||
+           IsFixed(slot, source, query.from.conditions);
+  });
+}
+
 Status RemoveOrderDependence(LogicalQuery& query, SlotTable& slots) {
+  if (query.limit && !HasTotalOrder(query)) BreakLimitTies(query, slots);
   ExpressionList row_keys;
   // The rows of a sorted derived table keep its order.
   const bool is_sorted = query.from.HasOrderedSource();
@@ -95,23 +114,6 @@ Status RemoveOrderDependence(LogicalQuery& query, SlotTable& slots) {
     if (!query.rollup) window.tie_breakers = query.is_grouped ? query.group_keys : row_keys;
   }
   return OkStatus();
-}
-
-// Returns whether no two rows of `query` are equal in its sort keys.
-bool HasTotalOrder(const LogicalQuery& query) {
-  const auto is_sort_key = [&](const Expression& value) {
-    return std::ranges::any_of(query.order,
-                               [&](const OrderKey& key) { return IsSameValue(key.value, value); });
-  };
-  if (query.is_grouped) return std::ranges::all_of(query.group_keys, is_sort_key);
-  if (query.from.sources.size() != 1 || query.from.sources[0]->kind != Source::Kind::kTable)
-    return query.from.sources.empty();
-  const Source& source = *query.from.sources[0];
-  return std::ranges::all_of(source.table->GetPrimaryIndex().columns, [&](const auto& part) {
-    const Slot slot = source.first_slot + part.position;
-    return is_sort_key(expression::MakeColumn(slot, source.table->columns[part.position].type)) ||
-           IsFixed(slot, source, query.from.conditions);
-  });
 }
 
 // ChooseGroupRows() cannot change the slots that a subquery reads.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "logical/volatile_tables.h"
 #include "optimizer/rewrite/evaluation_order.h"
 #include "planner/distribution/eager_aggregation.h"
 #include "planner/distribution/stream_operations.h"
@@ -17,8 +18,9 @@ constexpr double kGroupSize = 10;
 // Returns `value` with the volatile expressions of `computed` replaced by their slots, so that an
 // alias of RAND() has one value in all clauses.
 StatusOr<Expression> ReuseVolatileValues(const Expression& value,
-                                         const std::vector<Computation>& computed) {
-  if (!value->HasAny(expression::kVolatile)) return value;
+                                         const std::vector<Computation>& computed,
+                                         const LogicalStatement& statement) {
+  if (!IsVolatile(value, statement)) return value;
   return expression::Rewrite(value, [&](const Expression& node) {
     const auto found = std::ranges::find(computed, node, &Computation::value);
     return found == computed.end()
@@ -90,9 +92,10 @@ Status ClausePlanner::ApplyGrouping(const LogicalQuery& query) {
 }
 
 Status ClausePlanner::ApplyHaving(const LogicalQuery& query) {
-  if (query.having->HasAny(expression::kVolatile))
+  if (IsVolatile(query.having, statement_))
     TL_RETURN_IF_ERROR(ComputeOutputs(query, /*only_volatile=*/true));
-  TL_ASSIGN_OR_RETURN(const Expression condition, ReuseVolatileValues(query.having, computed_));
+  TL_ASSIGN_OR_RETURN(const Expression condition,
+                      ReuseVolatileValues(query.having, computed_, statement_));
   stream_.residual = expression::SplitConjunction(condition);
   return expressions_.ApplyResidual(stream_);
 }
@@ -119,7 +122,7 @@ StatusOr<plan::Slots> ClausePlanner::ComputeSlots(const ExpressionList& values) 
     }
     slots.push_back(
         statement_.slots.Add(value->type(), fmt::format("key{}", computed_.size() + 1)));
-    TL_ASSIGN_OR_RETURN(Expression reusing, ReuseVolatileValues(value, computed_));
+    TL_ASSIGN_OR_RETURN(Expression reusing, ReuseVolatileValues(value, computed_, statement_));
     added.push_back({slots.back(), std::move(reusing)});
     computed_.push_back({slots.back(), value});
   }
@@ -146,7 +149,7 @@ Status ClausePlanner::ComputeOutputs(const LogicalQuery& query, bool only_volati
   for (const Output& output : query.outputs) {
     const Expression& value = output.value;
     if ((IsColumn(value) && value->index() == output.slot) ||
-        (only_volatile && !value->HasAny(expression::kVolatile))) {
+        (only_volatile && !IsVolatile(value, statement_))) {
       continue;
     }
     const auto earlier_end = computed_.begin() + earlier_count;

@@ -6,6 +6,8 @@
 
 #include "logical/format.h"
 #include "optimizer/rewrite/common_tables.h"
+#include "optimizer/rewrite/limit_ties.h"
+#include "planner/implicit_order.h"
 
 namespace twinleaf::planner {
 
@@ -19,6 +21,8 @@ Status DistributedPlanner::PrepareNewBlocks() {
 
 StatusOr<plan::NodePointer> DistributedPlanner::PlanRoot(const LogicalQuery& query) {
   TL_RETURN_IF_ERROR(PrepareNewBlocks());
+  OrderNestedLimitedRows(query, statement_);
+  if (!statement_.subqueries.empty()) optimizer::BreakTiesOfRepeatedSubqueries(query, statement_);
   if (costs_ != nullptr) costs_->estimator().AddTables(query);
   if (logical_plan_lines_ != nullptr)
     std::ranges::move(FormatQuery(query, statement_), std::back_inserter(*logical_plan_lines_));
