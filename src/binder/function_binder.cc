@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "binder/created_text.h"
 #include "binder/expression_binder.h"
 #include "binder/quotient_digits.h"
 #include "binder/variable_binder.h"
@@ -70,7 +71,10 @@ void ConvertStoredPredicates(const sql::ExpressionList& nodes, std::span<Express
 
 StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, Scope& scope) {
   if (node.window != nullptr) return windows_.BindWindowFunction(node, scope);
-  if (expression::IsAggregateName(node.name)) return BindAggregate(node, scope);
+  if (expression::IsAggregateName(node.name)) {
+    TL_ASSIGN_OR_RETURN(Expression result, BindAggregate(node, scope));
+    return ApplyConnectionCollation(std::move(result), state_);
+  }
   if (node.is_distinct || !node.order_by.empty()) {
     return MakeError(errors::kSyntax, "Function '{}' takes neither DISTINCT nor ORDER BY",
                      node.name);
@@ -107,7 +111,7 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
   if (call->HasAny(expression::kVolatile)) ++statement_.volatile_call_count;
   state_.changes_user_locks |=
       call->IsCall({FunctionId::kGetLock, FunctionId::kReleaseLock, FunctionId::kReleaseAllLocks});
-  return call;
+  return ApplyConnectionCollation(std::move(call), state_);
 }
 
 StatusOr<expression::AggregatePtr> FunctionBinder::BindAggregateCall(const sql::Expression& node,

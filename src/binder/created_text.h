@@ -1,0 +1,19 @@
+#ifndef TWINLEAF_BINDER_CREATED_TEXT_H_
+#define TWINLEAF_BINDER_CREATED_TEXT_H_
+
+#include "binder/binding_state.h"
+
+// Text that no argument gives a collation, as from MD5() or DATE_FORMAT(), has that of the
+// connection. The expression library knows no connection, and gives it the default collation.
+namespace twinleaf::binder {
+
+// If the function result `value` is such a text, returns it with the collation and coercibility of
+// a literal. Stored definitions keep the default collation, which their keys are encoded in.
+StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingState& state);
+
+// Returns the argument of ApplyConnectionCollation() that gave `value`, or else `value`.
+const Expression& RemoveConnectionCollation(const Expression& value);
+
+}  // namespace twinleaf::binder
+
+#endif  // TWINLEAF_BINDER_CREATED_TEXT_H_
