@@ -8,7 +8,8 @@ namespace twinleaf::binder {
 class ExpressionBinder;
 
 // Replaces the compared operands and the sort keys of `query` that repeat the expression of an
-// indexed generated column by that column, so that its index can serve them.
+// indexed generated column by that column, so that its index can serve them. It leaves those
+// for which the column could give another result.
 Status SubstituteIndexedExpressions(LogicalQuery& query, ExpressionBinder& expressions,
                                     BindingState& state);
 

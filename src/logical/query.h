@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "logical/result_column.h"
@@ -125,6 +126,9 @@ struct LogicalQuery {
   // What the subqueries after grouping read from this query. A column of a merged derived table can
   // be computed.
   ExpressionList subquery_inputs = {};
+  // The conditions of `from` that read an indexed column in place of its expression, each with the
+  // condition that it was made from.
+  std::vector<std::pair<Expression, Expression>> substituted_conditions = {};
 };
 
 SlotSet GetWindowSlots(const LogicalQuery& query);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "binder/binder.h"
+#include "expression/settings_dependence.h"
 #include "logical/traversal.h"
 #include "planner/logical_names.h"
 #include "planner/views/view_matching.h"
@@ -24,15 +25,6 @@ bool MayUseCurrentDate(const expression::Expression& node) {
           !node.IsCall({kHour, kMinute, kSecond, kMicrosecond, kTimeToSec, kTimeFormat, kIsNull,
                         kIsNotNull, kEqual, kNotEqual, kLess, kLessOrEqual, kGreater,
                         kGreaterOrEqual, kBetween, kIn}));
-}
-
-bool MayUseTimeZone(const expression::Expression& node) {
-  using enum FunctionId;
-  return node.IsCall({kUnixTimestamp, kFromUnixtime}) ||
-         (!node.IsCall({kIsNull, kIsNotNull}) &&
-          std::ranges::any_of(node.arguments(), [](const Expression& value) {
-            return value->type().id == TypeId::kTimestamp;
-          }));
 }
 
 class DefinitionBuilder {
@@ -66,12 +58,12 @@ class DefinitionBuilder {
     bool is_deterministic = !value->HasAny(~unsigned{expression::kUsesColumns});
     VisitNodes(*value, [&](const expression::Expression& node) {
       is_deterministic &= !MayUseCurrentDate(node);
-      definition_.depends_on_time_zone |= MayUseTimeZone(node);
     });
     if (!is_deterministic) {
       return MakeUnsupportedViewError(
           fmt::format("the nondeterministic expression {}", FormatExpression(*value)));
     }
+    definition_.depends_on_time_zone |= MayUseTimeZone(*value);
     definition_.depends_on_zero_date_modes |= MayConvertToDate(*value);
     const std::vector<catalog::ColumnId>& ids = definition_.view().input_column_ids;
     return expression::Rewrite(value, [&](const Expression& node) -> Expression {
@@ -112,6 +104,9 @@ class DefinitionBuilder {
     }
     if (call.arguments.empty()) return OkStatus();
     TL_ASSIGN_OR_RETURN(Expression argument, ConvertExpression(call.arguments[0]));
+    // SUM adds the digits of the local time.
+    definition_.depends_on_time_zone |=
+        call.function == FunctionId::kSum && argument->type().id == TypeId::kTimestamp;
     TL_ASSIGN_OR_RETURN(expression::AggregatePtr measure,
                         expression::MakeAggregate({call.function, {std::move(argument)}}));
     if (std::ranges::none_of(definition_.measures,

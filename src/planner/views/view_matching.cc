@@ -176,6 +176,19 @@ class ViewMatcher {
   const Source& source_;
 };
 
+// Returns the conditions on a time bucket that follow from `conjunct`. They hold only for valid
+// bounds, which `scan` ensures only if it requires their alignment.
+ExpressionList GetBucketConditions(const Expression& conjunct, const plan::ViewScan& scan) {
+  const BucketRange range = MatchBucketRange(conjunct, scan).value_or(BucketRange());
+  const auto is_required = [&](const Expression& condition) {
+    return std::ranges::any_of(scan.requirements, [&](const plan::ViewScan::Requirement& required) {
+      return IsSameValue(required.value, condition);
+    });
+  };
+  return std::ranges::all_of(range.alignment_conditions, is_required) ? range.key_conditions
+                                                                      : ExpressionList();
+}
+
 }  // namespace
 
 FunctionId GetMeasureFunction(const expression::AggregateCall& call) {
@@ -217,7 +230,7 @@ StatusOr<std::vector<plan::IndexRange>> FindViewRanges(const plan::ViewScan& sca
   ExpressionList key_conjuncts;
   for (const Expression& conjunct : conjuncts) {
     if (conjunct->HasAny(kUnsupportedProperties)) continue;
-    ExpressionList terms = MatchBucketRange(conjunct, scan).value_or(BucketRange()).key_conditions;
+    ExpressionList terms = GetBucketConditions(conjunct, scan);
     terms.push_back(conjunct);
     for (const Expression& term : terms) {
       TL_ASSIGN_OR_RETURN(key_conjuncts.emplace_back(), expression::Rewrite(term, replace_key));

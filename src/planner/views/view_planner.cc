@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <ranges>
 #include <tuple>
 #include <utility>
 #include <variant>
@@ -68,6 +69,19 @@ StatusOr<plan::NodePointer> ReplaceFirstScan(
   return *input == nullptr ? nullptr : MakeNode(std::move(node.operation));
 }
 
+// A view has the expressions of its definition, and not their indexed columns. Returns whether a
+// condition of `from` has changed.
+bool RestoreIndexedExpressions(const LogicalQuery& query, JoinGroup& from) {
+  ExpressionList conditions;
+  for (Expression condition : from.conditions) {
+    for (const auto& [substitute, original] : std::views::reverse(query.substituted_conditions)) {
+      if (condition == substitute) condition = original;
+    }
+    if (std::ranges::count(conditions, condition) == 0) conditions.push_back(std::move(condition));
+  }
+  return std::exchange(from.conditions, conditions) != conditions;
+}
+
 }  // namespace
 
 const Source* ViewPlanner::FindAggregatedTable(const JoinGroup& from) const {
@@ -106,7 +120,10 @@ StatusOr<std::optional<Stream>> ViewPlanner::TryPlanInput(const LogicalQuery& qu
     if (auto scan = MatchView(definition, query, from, *source))
       candidates.push_back(*std::move(scan));
   }
-  if (candidates.empty()) return std::nullopt;
+  if (candidates.empty()) {
+    return RestoreIndexedExpressions(query, from) ? TryPlanInput(query, std::move(from))
+                                                  : std::nullopt;
+  }
   RequireFirstSource(*source, from);
   TL_ASSIGN_OR_RETURN(Stream stream, joins_.PlanGroup(from, {}, {}));
   TL_ASSIGN_OR_RETURN(stream.node, ReplaceFirstScan(*stream.node, [&](const plan::Scan& scan) {
