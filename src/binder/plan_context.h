@@ -79,7 +79,8 @@ struct PlanContext {
   // each row has in the previous definition, whose transactions may still be open.
   bool locks_former_keys = false;
   bool reads_summaries_from_snapshot =
-      false;                           // An INSERT ... SELECT with GROUP BY locks no source.
+      false;                                 // An INSERT ... SELECT with GROUP BY locks no source.
+  bool refuses_unrestricted_writes = false;  // sql_safe_updates
   size_t max_work = kMaxPlanningWork;  // Beyond it, planning fails with errors::kStatementTooLarge.
 };
 

@@ -10,7 +10,8 @@ void BuildPlanKey(std::string_view text, const PlanContext& context, std::string
   ByteWriter writer(key);
   writer.WriteString(text);
   writer.WriteString(context.database);
-  writer.WriteVarint(static_cast<uint64_t>(context.settings.connection_collation) << 6 |
+  writer.WriteVarint(static_cast<uint64_t>(context.settings.connection_collation) << 7 |
+                     (context.refuses_unrestricted_writes ? 64 : 0) |
                      (context.settings.has_signed_subtraction ? 32 : 0) |
                      (context.reads_summaries_from_snapshot ? 16 : 0) |
                      (context.locks_former_keys ? 8 : 0) | (context.locks_all_reads ? 4 : 0) |

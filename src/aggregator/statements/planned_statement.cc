@@ -213,7 +213,8 @@ planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
           .locks_all_reads = session.transaction().LocksAllReads(),
           .locks_former_keys =
               session.thread().schema_service().cutover_completer().HasTimedOutCutover(),
-          .reads_summaries_from_snapshot = session.transaction().HasAssignedReadCommitted()};
+          .reads_summaries_from_snapshot = session.transaction().HasAssignedReadCommitted(),
+          .refuses_unrestricted_writes = session.settings().refuses_unrestricted_writes};
 }
 
 planner::PlanContext MakePlanContext(const Request& request) {

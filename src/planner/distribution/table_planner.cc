@@ -108,7 +108,6 @@ StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList co
       stream.row_count = std::min(stream.row_count, kRowCountBeforeLimit);
     stream.cost = path.cost + stream.cost * stream.row_count;
   }
-  locks_whole_table_ |= source.lock && path.ranges.empty() && path.alternatives.empty();
   plan::Scan scan{source.table, path.index, std::move(path.ranges), path.direction};
   scan.lock = lock;
   if (scan.lock) scan.lock->is_acquired = source.acquires_locks;

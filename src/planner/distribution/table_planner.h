@@ -33,8 +33,6 @@ class TablePlanner {
   void ExpectRepeatedTimes() { has_repeated_times_ = true; }
   // See plan::Statement.
   const ExpressionList& assumed_local_times() const { return assumed_local_times_; }
-  // Whether a table with Source::lock is read without key ranges.
-  bool locks_whole_table() const { return locks_whole_table_; }
 
   // Whether statistics could change the index of a scan without locks.
   bool has_index_choice() const { return has_index_choice_; }
@@ -58,7 +56,6 @@ class TablePlanner {
   optimizer::CostModel* costs_;  // Null without statistics.
   ExpressionPlanner& expressions_;
   bool has_repeated_times_ = false;
-  bool locks_whole_table_ = false;
   bool has_index_choice_ = false;
   ExpressionList assumed_local_times_;
 };

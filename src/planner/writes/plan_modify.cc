@@ -9,6 +9,7 @@
 #include "optimizer/join_order/row_estimates.h"
 #include "optimizer/rewrite/join_simplification.h"
 #include "planner/statement_planner.h"
+#include "planner/writes/safe_updates.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -276,9 +277,12 @@ Status StatementPlanner::PlanModify(const LogicalQuery& query, plan::Modify modi
     const catalog::Table& table = *modify.targets[0].table;
     std::erase(result_.table_uses, TableUse{table.database, table.name, TableOperation::kSelect});
   }
+  if (context_.refuses_unrestricted_writes) {
+    result_.is_unrestricted_write = IsUnrestrictedWrite(query, logical_, context_);
+    result_.is_cacheable = false;
+  }
   logical_.default_lock = plan::RowLock{access::LockMode::kShared};
   TL_ASSIGN_OR_RETURN(modify.source, planner_.PlanRoot(query));
-  result_.is_unrestricted_write = planner_.tables().locks_whole_table() && !query.limit;
   const auto* remote = std::get_if<plan::Remote>(&modify.source->operation);
   if (query.order.empty() && (remote == nullptr || remote->route.SpansPartitions())) {
     if (std::vector<plan::SortKey> keys = ChooseWriteOrder(query.from, modify.targets[0]);
