@@ -8,6 +8,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -124,6 +125,9 @@ class EntryWriter {
   expression::EvaluationHost* host() const { return host_; }
   void set_host(expression::EvaluationHost* host) { host_ = host; }
 
+  // The partitions to which the statement has moved rows of a table with a hidden primary key.
+  std::set<PartitionId>& GetMoveDestinations(TableId table) { return move_destinations_[table]; }
+
   // Buffers for the callers to encode into.
   std::string& key_buffer() { return key_buffer_; }
   std::string& value_buffer() { return value_buffer_; }
@@ -134,6 +138,7 @@ class EntryWriter {
  private:
   uint32_t partition_count_;
   expression::EvaluationHost* host_ = nullptr;
+  std::map<TableId, std::set<PartitionId>> move_destinations_;
   std::string key_buffer_;
   std::string value_buffer_;
 };

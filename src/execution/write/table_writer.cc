@@ -96,6 +96,23 @@ StatusOr<bool> LockEntry(const IndexCodec& codec, RowView row, EntryWriter& entr
   return exists;
 }
 
+// LockEntry() for a row that has left the partition of `locator`. A hidden key has no global index,
+// so this tries each partition to which the statement has moved a row of the table.
+StatusOr<bool> LockMovedRow(const IndexCodec& primary, RowView locator, EntryWriter& entries,
+                            Row* result) {
+  std::string key;
+  primary.EncodeKey(locator, &key);
+  for (const PartitionId partition : entries.GetMoveDestinations(primary.table().id)) {
+    TL_ASSIGN_OR_RETURN(
+        const bool exists,
+        entries.LockAndGet(partition, key, access::LockMode::kExclusive, &entries.value_buffer()));
+    if (!exists) continue;
+    TL_RETURN_IF_ERROR(primary.DecodeValue(entries.value_buffer(), result));
+    return true;
+  }
+  return false;
+}
+
 // MySQL tries the primary key, then keys without nullable columns, and within each of those groups
 // keys with a column prefix last. That decides which row an upsert changes.
 std::tuple<bool, bool, bool> RankUniqueIndex(const catalog::Table& table,
@@ -180,6 +197,8 @@ Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& ent
     TL_RETURN_IF_ERROR(DeleteEntry(codec, old_row, entries));
     TL_RETURN_IF_ERROR(InsertEntry(codec, new_row, /*has_generated_value=*/false, entries));
   }
+  if (is_relocated && table_->HasHiddenKey())
+    entries.GetMoveDestinations(table_->id).insert(entries.Locate(codecs_.front(), new_row));
   if (is_relocated) TL_RETURN_IF_ERROR(LogChange(old_row, {}, entries));
   TL_RETURN_IF_ERROR(LogChange(is_relocated ? RowView() : old_row, new_row, entries));
   return RecordMoves(std::move(moves), entries);
@@ -240,9 +259,11 @@ Status TableWriter::BackfillEntry(const IndexCodec& codec, RowView row, EntryWri
 
 StatusOr<bool> TableWriter::LockRow(RowView locator, EntryWriter& entries, Row* row) const {
   TL_ASSIGN_OR_RETURN(bool exists, LockEntry(codecs_.front(), locator, entries, row));
-  if (exists || !HasMovableRows(*table_) || unique_indexes_.size() < 2) return exists;
-  // A foreign key action of the statement may have changed the shard key. The second unique index
-  // is the global one of the primary key.
+  if (exists || !HasMovableRows(*table_)) return exists;
+  // The statement or one of its foreign key actions may have changed the shard key.
+  if (table_->HasHiddenKey()) return LockMovedRow(codecs_.front(), locator, entries, row);
+  if (unique_indexes_.size() < 2) return false;
+  // The second unique index is the global one of the primary key.
   Row new_locator;
   TL_ASSIGN_OR_RETURN(exists,
                       LockEntry(codecs_[unique_indexes_[1]], locator, entries, &new_locator));
