@@ -83,11 +83,15 @@ struct NewRows {
 
     RowBuffer rows;
     uint64_t first_row_number;
-    std::vector<bool> has_row;  // For each row number from that one on. IGNORE drops some rows.
+    std::vector<bool> has_row;   // For each row number from that one on. IGNORE drops some rows.
+    std::vector<bool> needs_id;  // For each of `rows`: its AUTO_INCREMENT value is generated.
     size_t read_row_count = 0;
     size_t read_number_count = 0;
   };
   std::unique_ptr<Backlog> backlog;
+  // The AUTO_INCREMENT values that an earlier batch has generated for the next rows.
+  uint64_t next_reserved_id = 0;
+  size_t reserved_id_count = 0;
 };
 
 // Rows of a NewRows, without `end`.
@@ -288,6 +292,8 @@ class InsertBody : public StatementBody {
     if (NewRows::Backlog* backlog = rows.backlog.get()) {
       backlog->has_row.resize(row_number - backlog->first_row_number);
       backlog->has_row.push_back(true);
+      if (const std::optional<uint32_t> column = table_.writer.auto_increment_column())
+        backlog->needs_id.push_back(NeedsSequenceValue(frame[node_.target.row[*column]], frame));
       return backlog->rows.SaveRow();
     }
     TL_RETURN_IF_ERROR(frame.GrowAhead(rows.values));
@@ -366,6 +372,39 @@ class InsertBody : public StatementBody {
     return AssignToColumn(DataType::Null(), column.type, target, frame.evaluation(), value);
   }
 
+  static bool NeedsSequenceValue(const Value& value, Frame& frame) {
+    return value.is_null() ||
+           (!frame.statement()->no_auto_value_on_zero && ConvertToInteger(value) == 0);
+  }
+
+  // Returns the first of the sequence values for `run`, which are `step` apart. If the run goes on
+  // in later batches, their AUTO_INCREMENT values are reserved with the same call.
+  StatusOr<uint64_t> GenerateValues(uint32_t position, RowRange run, uint64_t step, Frame& frame,
+                                    NewRows& rows) const {
+    const StatementContext& context = *frame.statement();
+    const bool is_id = position == table_.writer.auto_increment_column();
+    const size_t count = run.end - run.begin;
+    if (is_id && rows.reserved_id_count != 0) {
+      rows.reserved_id_count -= count;
+      return std::exchange(rows.next_reserved_id, rows.next_reserved_id + count * step);
+    }
+    size_t later_count = 0;
+    if (is_id && run.end == rows.size() && rows.HasNextBatch()) {
+      const std::vector<bool>& needs_id = rows.backlog->needs_id;
+      const auto next_row = needs_id.begin() + static_cast<ptrdiff_t>(rows.backlog->read_row_count);
+      later_count = std::find(next_row, needs_id.end(), false) - next_row;
+    }
+    TL_ASSIGN_OR_RETURN(uint64_t first, context.sequences->Generate(*context.client,
+                                                                    {*node_.target.table, position},
+                                                                    (count + later_count) * step));
+    if (step != 1) first += (step + context.auto_increment_offset - first % step) % step;
+    if (is_id) {
+      rows.next_reserved_id = first + count * step;
+      rows.reserved_id_count = later_count;
+    }
+    return first;
+  }
+
   // Each run of rows without a value gets consecutive ones, above the explicit values before it.
   // Returns the end of the rows from `begin` that have values. With `stops_at_new_block`, that is
   // after the first explicit values that need the allocators, which it has not told of them.
@@ -375,8 +414,7 @@ class InsertBody : public StatementBody {
     const catalog::Table& table = *node_.target.table;
     const catalog::Column& column = GetColumn(position);
     const auto needs_value = [&](size_t row) {
-      const Value& value = rows.GetValues(row)[position];
-      return value.is_null() || (!context.no_auto_value_on_zero && ConvertToInteger(value) == 0);
+      return NeedsSequenceValue(rows.GetValues(row)[position], frame);
     };
     for (size_t row = begin; row < rows.size();) {
       uint64_t highest = 0;
@@ -396,10 +434,7 @@ class InsertBody : public StatementBody {
         return MakeUnfinishedChangeError(table, "the next AUTO_INCREMENT value is not known yet");
       }
       const uint64_t step = column.is_hidden ? 1 : context.auto_increment_increment;
-      TL_ASSIGN_OR_RETURN(
-          uint64_t next,
-          context.sequences->Generate(*context.client, {table, position}, (end - row) * step));
-      if (step != 1) next += (step + context.auto_increment_offset - next % step) % step;
+      TL_ASSIGN_OR_RETURN(uint64_t next, GenerateValues(position, {row, end}, step, frame, rows));
       for (; row < end; ++row) {
         Value& value = rows.GetValues(row)[position];
         value = Value::Uint(std::exchange(next, next + step));
@@ -506,6 +541,13 @@ class InsertBody : public StatementBody {
                                 counts.last_id == ConvertToSequenceValue(spare_ids[used_count]);
       if (counts.inserted == inserted_count && !is_id_stored) continue;
       used_count = has_generated_value ? used_count + 1 : spare_ids.size();
+    }
+    if (used_count >= spare_ids.size()) return OkStatus();
+    // The next batch continues with the spare values, unless they are from an earlier run.
+    const uint64_t spare_size =
+        (spare_ids.size() - used_count) * frame.statement()->auto_increment_increment;
+    if (ConvertToSequenceValue(spare_ids[used_count]) + spare_size == rows.next_reserved_id) {
+      rows.next_reserved_id -= spare_size;
     }
     return OkStatus();
   }

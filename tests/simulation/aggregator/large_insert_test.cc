@@ -1,0 +1,64 @@
+// An INSERT ... SELECT whose rows do not fit in one batch.
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+#include "execution/memory_budget.h"
+#include "tests/simulation/aggregator/server_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::StartsWith;
+
+class LargeInsertTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    ServerFixture::SetUp();
+    ASSERT_EQ(Query("CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE)"),
+              "OK");
+    ASSERT_THAT(Query("INSERT INTO items (id) WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL "
+                      "SELECT n + 1 FROM r WHERE n < 200) SELECT n FROM r"),
+                StartsWith("OK 200"));
+    execution::SetSpillThresholdForTesting(1000);
+  }
+  void TearDown() override { execution::SetSpillThresholdForTesting(SIZE_MAX); }
+
+  // Runs `statement`, whose first batch waits for the code 1 while another row gets an id.
+  void RunBesideOtherInsert(const std::string& statement) {
+    const auto other = ConnectAs(0, "root");
+    ASSERT_EQ(other->Query("BEGIN"), "OK");
+    ASSERT_THAT(other->Query("INSERT INTO t (code) VALUES (1)"), StartsWith("OK 1"));
+    client_->SendQuery(statement);
+    simulator_.RunFor(100ms);
+    ASSERT_THAT(other->Query("INSERT INTO t (code) VALUES (-1)"), StartsWith("OK 1"));
+    ASSERT_EQ(other->Query("ROLLBACK"), "OK");
+    ASSERT_THAT(client_->ReadAnswer(), StartsWith("OK"));
+  }
+
+  static constexpr char kIdRange[] =
+      "SELECT COUNT(*), MIN(id) - LAST_INSERT_ID(), MAX(id) - MIN(id) FROM t";
+};
+
+TEST_F(LargeInsertTest, GeneratesConsecutiveIds) {
+  RunBesideOtherInsert("INSERT INTO t (code) SELECT id FROM items ORDER BY id");
+  EXPECT_EQ(Query(kIdRange), "200,0,199");
+}
+
+TEST_F(LargeInsertTest, IgnoredRowsLeaveNoGapsInTheSteps) {
+  ASSERT_EQ(Query("SET auto_increment_increment = 3"), "OK");
+  RunBesideOtherInsert("INSERT IGNORE INTO t (code) SELECT (id + 1) DIV 2 FROM items ORDER BY id");
+  EXPECT_EQ(Query(kIdRange), "100,0,297");
+}
+
+TEST_F(LargeInsertTest, ContinuesAboveAnExplicitId) {
+  ASSERT_THAT(Query("INSERT INTO t SELECT IF(id = 101, 5000, NULL), id FROM items ORDER BY id"),
+              StartsWith("OK 200"));
+  EXPECT_EQ(Query("SELECT id FROM t WHERE code IN (1, 100, 102, 200) ORDER BY code"),
+            "1;100;5001;5099");
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
