@@ -128,6 +128,8 @@ class SystemVariables {
   void set_dialect(sql::Dialect dialect) { settings_.dialect = dialect; }
   // Makes character_set_database follow the current database again.
   void ClearDatabaseCharacterSet() { settings_.database_collation.reset(); }
+  // Makes the isolation level count as the default, although it was set.
+  void ClearIsolationAssignment() { settings_.has_assigned_isolation = false; }
 
   // Returns whether session_track_system_variables lists `variable`.
   bool IsTracked(const VariableDefinition& variable) const;

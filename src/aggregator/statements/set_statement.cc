@@ -40,8 +40,13 @@ class VariableUpdate {
                          "Variable '{}' is a GLOBAL variable and should be set with SET GLOBAL",
                          name);
       }
-      return AddSessionValue(scope, *variable,
-                             value.value_or(session_->metadata().global_variables.Get(*variable)));
+      const SystemVariables& globals = session_->metadata().global_variables;
+      TL_RETURN_IF_ERROR(AddSessionValue(scope, *variable, value.value_or(globals.Get(*variable))));
+      if (!value && name == kIsolationName && scope != sql::VariableScope::kDefault &&
+          !globals.settings().has_assigned_isolation) {
+        variables_.ClearIsolationAssignment();
+      }
+      return OkStatus();
     }
     if (IsSessionOnly(name)) {
       return MakeError(errors::kSessionVariable,

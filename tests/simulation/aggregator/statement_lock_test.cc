@@ -45,6 +45,14 @@ TEST_F(StatementLockTest, ChainedTransactionKeepsWhetherItsLevelWasAssigned) {
   }
 }
 
+TEST_F(StatementLockTest, DefaultLevelIsNotAssigned) {
+  Execute("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED");
+  Execute("SET transaction_isolation = DEFAULT");
+  Execute("BEGIN");
+  Execute(kSummary);
+  EXPECT_TRUE(IsLocked("items"));
+}
+
 TEST_F(StatementLockTest, SummaryForShareLocksItsSubquery) {
   const std::string query =
       "SELECT COUNT(*) FROM items WHERE id IN (SELECT id FROM owners) GROUP BY name FOR SHARE";

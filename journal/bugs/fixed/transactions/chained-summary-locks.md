@@ -7,7 +7,8 @@
 **Cause.** The chain passed its isolation level on as if the client had assigned it, and an assigned READ COMMITTED
 turns the locks of a summary off. `ROLLBACK AND CHAIN` and `RunAtomically` did the same.
 
-**Fix.** They keep whether the level was assigned.
+**Fix.** They keep whether the level was assigned, and `SET transaction_isolation = DEFAULT` clears that for the
+session.
 
 **Cost.** None.
 
