@@ -63,14 +63,20 @@ bool IsRestricted(const Status& status) {
          HasErrorCode(status, errors::kCascadeTooDeep);
 }
 
-// Bisects `keys` to isolate the rows whose cascades fail.
+// Bisects `keys` to isolate the rows whose cascades fail. Updates `row_error` with the errors of
+// those that no foreign key restricts.
 Status DeleteUnrestrictedRows(std::span<const std::string> keys,
-                              absl::FunctionRef<Status(std::span<const std::string>)> delete_rows) {
+                              absl::FunctionRef<Status(std::span<const std::string>)> delete_rows,
+                              Status& row_error) {
   if (keys.empty()) return OkStatus();
-  if (Status status = delete_rows(keys); !IsRestricted(status)) return status;
-  if (keys.size() == 1) return OkStatus();
-  TL_RETURN_IF_ERROR(DeleteUnrestrictedRows(keys.first(keys.size() / 2), delete_rows));
-  return DeleteUnrestrictedRows(keys.subspan(keys.size() / 2), delete_rows);
+  Status status = delete_rows(keys);
+  if (status.ok() || IsTransient(status)) return status;
+  if (keys.size() == 1) {
+    if (!IsRestricted(status)) row_error.Update(status);
+    return OkStatus();
+  }
+  TL_RETURN_IF_ERROR(DeleteUnrestrictedRows(keys.first(keys.size() / 2), delete_rows, row_error));
+  return DeleteUnrestrictedRows(keys.subspan(keys.size() / 2), delete_rows, row_error);
 }
 
 }  // namespace
@@ -110,9 +116,15 @@ Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
                                         .session = session.get(),
                                         .sequences = resources.sequences,
                                         .evaluation = &evaluation};
-    TL_RETURN_IF_ERROR(DeleteUnrestrictedRows(scanned.keys, [&](std::span<const std::string> keys) {
+    const auto delete_rows = [&](std::span<const std::string> keys) {
       return execution::DeleteRowBatch(context, catalog, target, keys, filter, position);
-    }));
+    };
+    Status row_error;
+    TL_RETURN_IF_ERROR(DeleteUnrestrictedRows(scanned.keys, delete_rows, row_error));
+    if (!row_error.ok()) {
+      spdlog::warn("The TTL of table {} keeps rows of partition {} whose deletion gets error {}",
+                   table->id, position.partition, GetErrorCode(row_error).number);
+    }
   }
   position.AdvanceTo(scanned.next_key);
   return OkStatus();

@@ -206,6 +206,8 @@ class MergeWriteProgram final : public access::LoadedProgram {
  public:
   explicit MergeWriteProgram(catalog::MaterializedView view) : view_(std::move(view)) {}
 
+  bool ChangesVisibleRows() const override { return false; }
+
   Status Run(access::ProgramContext& context) const override {
     access::PartitionAccess& partition = context.GetPartition(0);
     ByteReader batch(context.GetSharedArguments());

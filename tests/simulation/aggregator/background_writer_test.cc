@@ -1,0 +1,98 @@
+// Row expiration, view merges and the batches of schema jobs follow the rules of clients' writes.
+
+#include "tests/simulation/aggregator/cluster_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedNode;
+
+constexpr std::string_view kCreateCarts =
+    "CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME) TTL = time + INTERVAL 1 DAY";
+
+class BackgroundWriterTest : public ClusterFixture {
+ protected:
+  void SetUp() override { StartSqlCluster({}); }
+
+  // Inserts the ids 1 to 32, which expire after `lifetime`.
+  static std::string MakeCartInsertion(std::chrono::seconds lifetime = 0s) {
+    return fmt::format(
+        "INSERT INTO carts WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i "
+        "< 32) SELECT i, NOW() - INTERVAL 1 DAY + INTERVAL {} SECOND FROM n",
+        lifetime.count());
+  }
+
+  std::string CountCartsAfter(Duration duration) {
+    cluster_->RunFor(duration);
+    return Connect(0)->Query("SELECT COUNT(*) FROM carts");
+  }
+
+  // Runs `statements` without foreign key checks, on a connection of their own.
+  void LoadFile(int aggregator_index, std::initializer_list<std::string_view> statements) {
+    const std::unique_ptr<TestClient> loader = Connect(aggregator_index);
+    EXPECT_EQ(loader->Query("SET foreign_key_checks = 0"), "OK");
+    for (const std::string_view statement : statements) {
+      EXPECT_THAT(loader->Query(statement), ::testing::StartsWith("OK"));
+    }
+  }
+
+  void SetSeparated(const SimulatedNode& first, const SimulatedNode& second, bool is_separated) {
+    cluster_->fabric().SetBlocked(first.name(), second.name(), is_separated);
+    cluster_->fabric().SetBlocked(second.name(), first.name(), is_separated);
+  }
+
+  void SeparatePairs() {
+    SimulatedNode& leaf = cluster_->GetLeaf(0);
+    for (SimulatedNode* other : cluster_->leaves()) {
+      if (other != &leaf && other != cluster_->FindPartner(leaf)) SetSeparated(leaf, *other, true);
+    }
+  }
+};
+
+TEST_F(BackgroundWriterTest, AViewMergeEndsNoLock) {
+  Execute("CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME)");
+  Execute("CREATE MATERIALIZED VIEW v AS SELECT time, COUNT(*) AS n FROM carts GROUP BY time");
+  cluster_->RunFor(9s);
+  SetSeparated(cluster_->GetAggregator(2), cluster_->GetLeaf(0), true);
+  ASSERT_EQ(Connect(0)->Query(MakeCartInsertion()), "OK 32");
+  Execute("LOCK TABLES carts READ");
+  cluster_->RunFor(6s);
+  SetSeparated(cluster_->GetAggregator(2), cluster_->GetLeaf(0), false);
+  cluster_->RunFor(5s);
+  Execute("UNLOCK TABLES");
+}
+
+TEST_F(BackgroundWriterTest, AStaleDiskWithoutTheBatchesOfAJobThreadDoesNotServe) {
+  Execute(kCreateCarts);
+  Execute(MakeCartInsertion(3s));
+  SimulatedNode& leaf = cluster_->GetPrimary(0);
+  // A query of the rows would itself give an aggregator the position.
+  const auto get_request_count = [&] {
+    const topology::ClusterStatus status = cluster_->QueryStatus(leaf).value();
+    return status.partitions[0].copies.at(leaf.id()).request_count();
+  };
+  cluster_->RunFor(2s);
+  const simulated_io::SimulatedDisk::Image image = leaf.disk().CaptureImage();
+  const uint64_t request_count = get_request_count();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return get_request_count() > request_count; }));
+  cluster_->RunFor(30ms);
+  cluster_->FindPartner(leaf)->Kill();
+  leaf.Kill();
+  leaf.disk().RestoreImage(image);
+  cluster_->StartNode(leaf);
+  EXPECT_THAT(CountCartsAfter(20s), ::testing::StartsWith("ERROR 1213"));
+}
+
+TEST_F(BackgroundWriterTest, ARowWhoseActionFailsDoesNotStopTheExpiration) {
+  Execute(kCreateCarts);
+  Execute(
+      "CREATE TABLE orders (cart INT REFERENCES carts (id) ON DELETE SET NULL, UNIQUE KEY "
+      "((IFNULL(cart, 0))))");
+  Execute(MakeCartInsertion(3s));
+  Execute("INSERT INTO orders VALUES (1), (NULL)");
+  EXPECT_EQ(CountCartsAfter(15s), "1");
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
