@@ -4,6 +4,7 @@
 #include <string>
 
 #include "tests/unit/transaction/scripted_cluster.h"
+#include "transaction/participant/versions/partition_history.h"
 
 // Snapshots of the cluster clock, which involve only the leaves that they read.
 namespace twinleaf::transaction {
@@ -431,6 +432,22 @@ TEST_F(ClockSnapshotTest, WriteReportsOnlyTheKeysThatHaveChanged) {
   ASSERT_EQ(Describe(reader.Run({Put(1, "b", "3")})), "");
   ASSERT_NE(reader.session().GetWriteConflicts(), nullptr);
   EXPECT_EQ(reader.session().GetWriteConflicts()->keys.size(), 1);
+}
+
+TEST_F(ClockSnapshotTest, HistoryHasTheStatesBetweenARangeDeletionAndALaterBarrier) {
+  PartitionHistory history;
+  history.AddSegment(nullptr, {});
+  // A primary adds a barrier when it appends the record, which can precede the deletion's apply.
+  history.AddSchemaBarrier(30, {test_support::kKeyValueTableId, 2});
+  history.AddSegment(nullptr, {});
+  history.AddChange(10, nullptr);
+  history.AddSegment(nullptr, {});
+  for (const Timestamp timestamp : {5, 10, 20, 30}) {
+    EXPECT_TRUE(history.FindState(timestamp).has_value()) << timestamp;
+  }
+  const auto present_versions = std::make_shared<MinimumSchemaVersions>();
+  (*present_versions)[test_support::kKeyValueTableId] = 2;
+  EXPECT_EQ(history.GetMinimumVersions(20, present_versions)->begin()->second, 1);
 }
 
 TEST_F(ClockSnapshotTest, SnapshotKeepsDeletedRangesAndRefusesANewerSchema) {

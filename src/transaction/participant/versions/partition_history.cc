@@ -16,15 +16,16 @@ constexpr size_t kChangeOverhead = sizeof(WriteSet) + 64;
 
 void PartitionHistory::AddSegment(std::shared_ptr<storage::RowReader> rows, MonotonicTime now) {
   if (!segments_.empty() && segments_.back().changes.empty() &&
-      segments_.back().max_row_timestamp == max_timestamp_) {
+      segments_.back().max_row_timestamp == max_row_timestamp_) {
     // The older snapshot would keep obsolete rows of other partitions.
     segments_.back().rows = std::move(rows);
   } else {
-    segments_.push_back({std::move(rows), max_timestamp_, now});
+    segments_.push_back({std::move(rows), max_row_timestamp_, now});
   }
 }
 
 void PartitionHistory::RaiseMaxTimestamp(Timestamp timestamp) {
+  max_row_timestamp_ = std::max(max_row_timestamp_, timestamp);
   max_timestamp_ = std::max(max_timestamp_, timestamp);
 }
 
@@ -47,7 +48,7 @@ void PartitionHistory::AddChange(Timestamp timestamp, std::shared_ptr<WriteSet> 
 
 // A primary adds each barrier twice: when it appends the record, and when that is applied.
 void PartitionHistory::AddSchemaBarrier(Timestamp timestamp, access::TableVersion minimum) {
-  RaiseMaxTimestamp(timestamp);
+  max_timestamp_ = std::max(max_timestamp_, timestamp);
   if (minimum.version == 0) return;
   barriers_.insert(std::ranges::upper_bound(barriers_, timestamp, {}, &SchemaBarrier::timestamp),
                    {timestamp, minimum});
@@ -107,7 +108,7 @@ std::shared_ptr<const MinimumSchemaVersions> PartitionHistory::GetMinimumVersion
 
 bool PartitionHistory::HasSingleStateFrom(Timestamp timestamp) const {
   return registered_states_.empty() &&
-         std::max(timestamp, max_timestamp_) == segments_.front().max_row_timestamp;
+         std::max(timestamp, max_row_timestamp_) == segments_.front().max_row_timestamp;
 }
 
 bool PartitionHistory::IsLastSegmentLong() const { return segments_.back().size > kMaxSegmentSize; }

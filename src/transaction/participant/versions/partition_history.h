@@ -79,6 +79,9 @@ class PartitionHistory {
   std::map<Timestamp, PastState> registered_states_;
   std::vector<SchemaBarrier> barriers_;  // Sorted by timestamp.
   Timestamp max_timestamp_ = 0;
+  // Barriers do not raise it. A primary adds them before earlier changes are applied, and the
+  // segment that follows a change without a write set must start at that change.
+  Timestamp max_row_timestamp_ = 0;
   size_t size_ = 0;
 };
 
