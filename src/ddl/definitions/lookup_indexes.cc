@@ -74,7 +74,7 @@ void RequestLookupIndex(const ForeignKey& key, const catalog::Catalog& catalog, 
   const Table* parent = key.References(child) ? &child : other.get();
   if (parent == nullptr || parent->IsSharded()) {
     best->lookup_part_count = CountRoutingParts(key, parent);
-  } else if (!best->is_unique || best == &child.GetPrimaryIndex()) {
+  } else if (!best->is_global && (!best->is_unique || best == &child.GetPrimaryIndex())) {
     // A dump can create the child before its parent, so the definition records the decision.
     best->is_declared_local = true;
   }

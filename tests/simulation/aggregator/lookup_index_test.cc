@@ -213,5 +213,22 @@ TEST_F(ForcedRecoveryTest, TheRepairCorrectsALookupIndex) {
   EXPECT_EQ(Query("DELETE FROM parent"), "OK 100");
 }
 
+TEST_F(LookupIndexTest, AGlobalIndexServesAKeyToAParentThatIsNotSharded) {
+  constexpr std::string_view kColumns = "id INT PRIMARY KEY, p INT, x INT, GLOBAL KEY (p, x)";
+  for (const char* kind : {"REFERENCE", "UNSHARDED"}) {
+    SCOPED_TRACE(kind);
+    Execute(fmt::format("CREATE {} TABLE country (id INT PRIMARY KEY)", kind));
+    Execute(fmt::format("CREATE TABLE created ({}, FOREIGN KEY (p) REFERENCES country (id))",
+                        kColumns));
+    Execute(fmt::format("CREATE TABLE altered ({})", kColumns));
+    Execute("ALTER TABLE altered ADD FOREIGN KEY (p) REFERENCES country (id)");
+    Execute("INSERT INTO country VALUES (1), (2), (3)");
+    Execute("INSERT INTO created VALUES (1, 1, 1)");
+    Execute("INSERT INTO altered VALUES (1, 2, NULL)");
+    EXPECT_EQ(Query("DELETE IGNORE FROM country"), "OK 1");
+    Execute("DROP TABLE created, altered, country");
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
