@@ -42,16 +42,19 @@ access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_tabl
   job.set_table_id(table.id);
   job.add_steps()->set_is_reversible(true);
 
-  catalog::Table lockable_table = table;
-  lockable_table.lock = {.table_id = table.id, .storage_id = load_id, .is_load = true};
   // A load that needs an empty table writes no log entries, so the views are built afterwards.
+  catalog::Table retiring_table = table;
   catalog::Table loaded_table = table;
   const size_t replaced_view_count =
       nonempty_table_error.ok() ? 0 : table.materialized_views.size();
   for (size_t i = 0; i < replaced_view_count; ++i) {
-    lockable_table.materialized_views[i].is_readable = false;
+    retiring_table.materialized_views[i].is_readable = false;
     loaded_table.materialized_views[i].id = builder.AllocateId();
   }
+  // A rollback can start while the former views are still read, and its last step replaces them.
+  if (replaced_view_count != 0) AddDefinition(retiring_table, *job.add_rollback_steps());
+  catalog::Table lockable_table = retiring_table;
+  lockable_table.lock = {.table_id = table.id, .storage_id = load_id, .is_load = true};
   Step& publication = *job.add_steps();
   publication.set_is_reversible(true);
   AddDefinition(lockable_table, publication);
