@@ -19,16 +19,27 @@ std::string MakeDatabaseKey(std::string_view name) {
 
 std::string MakeTableKey(TableId id) { return fmt::format("{}{}", kTablePrefix, id); }
 
-// The size makes the key unambiguous, because names can contain any character.
-std::string MakeViewKey(std::string_view database, std::string_view name) {
-  return fmt::format("{}{}/{}/{}", kViewPrefix, database.size(), database, name);
+constexpr std::string_view kDuplicateInfix = "#duplicate_";
+
+// Release 0.4.0 could store two tables with one name. Returns `table` under a name of its own.
+TablePointer RenameDuplicate(const Table& table) {
+  // A longer name and the suffix could exceed the limit of 64 characters.
+  constexpr size_t kMaxKeptSize = 43;
+  auto renamed = std::make_shared<Table>(table);
+  renamed->name = fmt::format("{}{}{}", table.name.size() <= kMaxKeptSize ? table.name : "",
+                              kDuplicateInfix, table.id);
+  return renamed;
 }
 
 StatusOr<TablePointer> DecodeOrReuseTable(std::string_view bytes, const Catalog* previous) {
   if (previous != nullptr) {
     TL_ASSIGN_OR_RETURN(const auto header, ParseEntry<stored::TableHeader>(bytes));
     TablePointer table = previous->FindTable(header.id());
-    if (table != nullptr && table->version == header.version()) return table;
+    // The name from RenameDuplicate() depends on another table.
+    if (table != nullptr && table->version == header.version() &&
+        table->name.find(kDuplicateInfix) == std::string::npos) {
+      return table;
+    }
   }
   return DecodeTable(bytes);
 }
@@ -122,7 +133,14 @@ Catalog Catalog::FromTable(const TablePointer& table) {
 Status Catalog::AddTable(TablePointer table) {
   const auto database = databases_.find(table->database);
   if (database == databases_.end()) return MakeMissingDatabaseError(table->database, table->name);
-  database->second.tables[table->name] = table;
+  NameMap<TablePointer>& named_tables = database->second.tables;
+  if (const auto entry = named_tables.find(table->name); entry != named_tables.end()) {
+    // The older table keeps the name, in whichever order the two are added.
+    if (table->id > entry->second->id) return AddTable(RenameDuplicate(*table));
+    const TablePointer duplicate = named_tables.extract(entry).mapped();
+    TL_RETURN_IF_ERROR(AddTable(RenameDuplicate(*duplicate)));
+  }
+  named_tables[table->name] = table;
   for (const MaterializedView& view : table->materialized_views) {
     database->second.views[view.name] = DescribeView(view, *table);
   }

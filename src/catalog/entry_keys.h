@@ -1,7 +1,10 @@
 #ifndef TWINLEAF_CATALOG_ENTRY_KEYS_H_
 #define TWINLEAF_CATALOG_ENTRY_KEYS_H_
 
+#include <charconv>
+#include <string>
 #include <string_view>
+#include <utility>
 
 namespace twinleaf::catalog {
 
@@ -15,6 +18,21 @@ inline constexpr const char* kNextIdKey = "next_id";
 inline bool IsDefinitionKey(std::string_view key) {
   return key.starts_with(kDatabasePrefix) || key.starts_with(kTablePrefix) ||
          key.starts_with(kViewPrefix) || key == kNextIdKey;
+}
+
+// The size makes the key unambiguous, because names can contain any character.
+inline std::string MakeViewKey(std::string_view database, std::string_view name) {
+  return std::string(kViewPrefix) + std::to_string(database.size()) + '/' + std::string(database) +
+         '/' + std::string(name);
+}
+
+// Returns the arguments of the MakeViewKey() call that has made `key`.
+inline std::pair<std::string_view, std::string_view> ParseViewKey(std::string_view key) {
+  key.remove_prefix(kViewPrefix.size());
+  size_t database_size = 0;
+  std::from_chars(key.data(), key.data() + key.size(), database_size);
+  key.remove_prefix(key.find('/') + 1);
+  return {key.substr(0, database_size), key.substr(database_size + 1)};
 }
 
 }  // namespace twinleaf::catalog

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -81,6 +82,9 @@ struct SessionContext {
   // Optional. Returns the next AUTO_INCREMENT value of a table, so that raising it blocks no write.
   std::function<StatusOr<execution::AutoIncrementValue>(const catalog::Table&)>
       read_auto_increment_value;
+  // Optional. Waits until no table lock of another session covers one of the tables, which a job is
+  // about to give new versions. No such lock is then granted until the statement has ended.
+  std::function<Status(std::span<const TableId>)> admit_changed_tables;
   HeldUserLocks user_locks;
   // Optional. Polled while the statement waits. An error cancels the change if it can still be
   // rolled back, and then becomes the statement's result.

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <variant>
 
@@ -89,11 +90,18 @@ constexpr Duration kBackupStopTimeout = std::chrono::seconds(5);
 struct BackupRun {
   BackupRun(const Resources& resources, CatalogStore& store, const SessionContext& client_session)
       : session(client_session), job(resources, store, session) {
-    if (!session.check_interrupt) return;
-    session.check_interrupt = [this, &client_session] {
+    GuardSessionCall(session.check_interrupt);
+    GuardSessionCall(session.admit_changed_tables);
+  }
+
+  // Makes `call`, if it is set, fail instead of using a session that may be gone.
+  template <typename... Arguments>
+  void GuardSessionCall(std::function<Status(Arguments...)>& call) {
+    if (!call) return;
+    call = [this, unguarded_call = call](Arguments... arguments) {
       if (is_detached) return MakeError(errors::kInterrupted, "The statement was interrupted");
       ++session_call_count;
-      Status status = client_session.check_interrupt();
+      Status status = unguarded_call(arguments...);
       --session_call_count;
       return status;
     };

@@ -50,7 +50,8 @@ Session::Session(SqlThread* thread, Identity identity)
       user_name_(fmt::format("{}@{}", identity_.user, identity_.client_host)),
       account_name_(fmt::format("{}@{}", identity_.user, identity_.account_host)),
       variables_(thread->GetMetadata()->global_variables),
-      transaction_(thread->data_client().CreateSession(), &variables_.settings()) {
+      transaction_(thread->data_client().CreateSession(), &variables_.settings(),
+                   &thread->schema_service().cutover_completer()) {
   evaluation_.session = this;
 }
 

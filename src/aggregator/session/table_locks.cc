@@ -127,10 +127,30 @@ Status TableLocks::AdmitStatement(std::span<const planner::TableUse> uses,
 
 Status TableLocks::AdmitDefinitionChange(std::span<const planner::TableUse> uses,
                                          ResourceSet accesses) {
-  SqlThread& thread = session_->thread();
   accesses.Add(locking::kDefinitions, Mode::kWrite);
   TL_RETURN_IF_ERROR(CheckOwnLocks(uses, accesses));
-  for (const MonotonicTime deadline = ComputeDeadline();;) {
+  TL_RETURN_IF_ERROR(AdmitClusterWide(uses, std::move(accesses), ComputeDeadline()));
+  ExpectDefinitionChange();
+  return session_->CheckServerIsWritable();
+}
+
+Status TableLocks::AdmitChangedTables(std::span<const TableId> table_ids) {
+  ResourceSet accesses = *used_resources_;
+  for (const TableId id : table_ids) accesses.Add(id, Mode::kWrite);
+  if (accesses == *used_resources_) return OkStatus();
+  MonotonicTime deadline = ComputeDeadline();
+  if (HasLocks()) {
+    const std::chrono::seconds timeout(session_->settings().lock_wait_timeout_seconds);
+    deadline = std::min(deadline, session_->thread().GetTime() + timeout);
+  }
+  TL_RETURN_IF_ERROR(AdmitClusterWide({}, std::move(accesses), deadline));
+  return session_->CheckServerIsWritable();
+}
+
+Status TableLocks::AdmitClusterWide(std::span<const planner::TableUse> uses, ResourceSet accesses,
+                                    MonotonicTime deadline) {
+  SqlThread& thread = session_->thread();
+  while (true) {
     const MetadataPointer metadata = thread.GetMetadata();
     // The name covers a table that this aggregator does not know yet.
     for (const auto& [database, name, operation] : uses) {
@@ -140,12 +160,10 @@ Status TableLocks::AdmitDefinitionChange(std::span<const planner::TableUse> uses
     TL_RETURN_IF_ERROR(WaitForOtherSessions(accesses, deadline));
     if (thread.GetMetadata()->version() != metadata->version()) continue;
     used_resources_->AddAll(accesses);
-    if (!thread.lock_service().HasRemoteConflict(accesses)) break;
+    if (!thread.lock_service().HasRemoteConflict(accesses)) return OkStatus();
     used_resources_->Clear();
     TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kPollPeriod, deadline));
   }
-  ExpectDefinitionChange();
-  return session_->CheckServerIsWritable();
 }
 
 Status TableLocks::CheckHasOnlyWriteLocks() const {

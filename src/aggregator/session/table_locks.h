@@ -70,6 +70,9 @@ class TableLocks {
   // accesses `uses` by id and by name. The session's transaction must have been committed.
   Status AdmitDefinitionChange(std::span<const planner::TableUse> uses = {},
                                locking::ResourceSet accesses = {});
+  // Extends that admission to the tables that the change's job gives new versions. If the session
+  // holds locks, for which the other holder may be waiting, the timeout is that of a row lock.
+  Status AdmitChangedTables(std::span<const TableId> table_ids);
   // Fails if the session has locked a table only for reading.
   Status CheckHasOnlyWriteLocks() const;
 
@@ -88,6 +91,9 @@ class TableLocks {
   Status Wait(MonotonicTime wake_time, MonotonicTime deadline);
   Status WaitForConfirmation(HeldLock& held, MonotonicTime deadline);
   Status WaitForOtherSessions(const locking::ResourceSet& accesses, MonotonicTime deadline);
+  // Also asks other nodes for the locks that this aggregator has not received.
+  Status AdmitClusterWide(std::span<const planner::TableUse> uses, locking::ResourceSet accesses,
+                          MonotonicTime deadline);
   Status CheckOwnLocks(std::span<const planner::TableUse> uses,
                        const locking::ResourceSet& accesses);
   Status CheckHeldLocks();

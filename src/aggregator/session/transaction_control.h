@@ -22,9 +22,10 @@ namespace twinleaf::aggregator {
 // MySQL's rules for when a session's transactions start and end. Calls must be made on a fiber.
 class TransactionControl {
  public:
-  // `settings` must outlive this object.
-  TransactionControl(std::unique_ptr<access::DataSession> data, const SessionSettings* settings)
-      : data_(std::move(data)), settings_(settings) {}
+  // `settings` and `cutovers` must outlive this object.
+  TransactionControl(std::unique_ptr<access::DataSession> data, const SessionSettings* settings,
+                     ddl::CutoverCompleter* cutovers)
+      : data_(std::move(data)), settings_(settings), cutovers_(cutovers) {}
 
   access::DataSession& data() const { return *data_; }
   bool IsOpen() const { return data_->IsInTransaction(); }
@@ -57,8 +58,10 @@ class TransactionControl {
   void RecordSnapshot(const catalog::Catalog& catalog) {
     if (IsOpen() && data_->IsSnapshotPinned()) tables_.RecordSnapshot(catalog);
   }
+  // Also applies CheckCutovers(), with or without a transaction.
   Status CheckTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) const {
-    return IsOpen() ? tables_.Check(plan, catalog) : OkStatus();
+    if (IsOpen()) TL_RETURN_IF_ERROR(tables_.Check(plan, catalog));
+    return CheckCutovers(plan, catalog, IsOpen() ? &tables_ : nullptr, *cutovers_);
   }
   const catalog::Catalog& RestoreDefaults(const catalog::Catalog& catalog) {
     return IsOpen() ? tables_.RestoreDefaults(catalog) : catalog;
@@ -109,6 +112,7 @@ class TransactionControl {
 
   std::unique_ptr<access::DataSession> data_;
   const SessionSettings* settings_;
+  ddl::CutoverCompleter* cutovers_;
   MonotonicTime statement_start_time_;
   MonotonicTime start_time_;
   std::vector<Savepoint> savepoints_;  // Oldest first.

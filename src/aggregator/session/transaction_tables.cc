@@ -7,7 +7,9 @@
 
 #include "aggregator/statements/statement_cache.h"
 #include "base/errors.h"
+#include "ddl/definitions/cutover_steps.h"
 #include "ddl/definitions/transition.h"
+#include "ddl/jobs/cutover_completer.h"
 #include "execution/write/write_graph.h"
 
 namespace twinleaf::aggregator {
@@ -30,16 +32,11 @@ bool HaveSameColumnOrder(const Table& earlier, const Table& later) {
   return std::ranges::is_sorted(positions);
 }
 
-// While a primary key is replaced, the earlier version writes the rows of the later one too.
-bool HaveSameRows(const Table& earlier, const Table& later) {
-  return std::ranges::count(earlier.indexes, later.GetPrimaryIndex().id, &catalog::Index::id) != 0;
-}
-
 bool AreCompatible(const Table& earlier, const Table& later) {
   if (&earlier == &later) return true;
   if (!HaveSameName(earlier, later)) return earlier.id != later.id;
-  return HaveSameRows(earlier, later) && HaveSameColumnOrder(earlier, later) &&
-         !HasReassignedColumnName(earlier, later);
+  return ddl::HaveSameRows(earlier, later) && HaveSameColumnOrder(earlier, later) &&
+         !ddl::HasReassignedColumnName(earlier, later);
 }
 
 size_t HashView(const planner::TableUse& use, const catalog::Catalog& catalog) {
@@ -130,18 +127,13 @@ Status MakeChangeError(ErrorCode code, const Table& table) {
 
 bool LocksRows(const ExecutablePlan& plan) { return !plan.is_query || plan.has_locking_read; }
 
-bool HasReassignedColumnName(const Table& earlier, const Table& later) {
-  const auto is_visible = [](const Table& table, catalog::ColumnId id) {
-    const std::optional<uint32_t> position = table.FindColumnById(id);
-    return position && !table.columns[*position].is_hidden;
+Status CheckCutovers(const ExecutablePlan& plan, const catalog::Catalog& catalog,
+                     const TransactionTables* used_tables, ddl::CutoverCompleter& cutovers) {
+  const auto has_written_older_version = [used_tables](access::TableVersion version) {
+    return used_tables != nullptr && used_tables->HasWrittenOlderVersion(version);
   };
-  return std::ranges::any_of(earlier.columns, [&](const catalog::Column& column) {
-    const std::optional<uint32_t> position = later.FindColumn(column.name);
-    if (column.is_hidden || !position) return false;
-    // A converted column has a new id too, but no version shows both.
-    const catalog::ColumnId id = later.columns[*position].id;
-    return id != column.id && (is_visible(earlier, id) || is_visible(later, column.id));
-  });
+  return cutovers.CheckCutoverSteps(
+      catalog, {plan.tables, plan.view_uses, LocksRows(plan), has_written_older_version});
 }
 
 void TransactionTables::Add(const ExecutablePlan& plan, const catalog::Catalog& catalog) {
@@ -200,6 +192,13 @@ Status TransactionTables::CheckWrittenTables(const catalog::Catalog& catalog) co
     }
   }
   return OkStatus();
+}
+
+bool TransactionTables::HasWrittenOlderVersion(access::TableVersion version) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.is_written && entry.table->id == version.table_id &&
+           entry.table->version < version.version;
+  });
 }
 
 const catalog::Catalog& TransactionTables::RestoreDefaults(const catalog::Catalog& catalog) {

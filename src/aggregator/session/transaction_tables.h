@@ -8,14 +8,20 @@
 #include <utility>
 #include <vector>
 
+#include "access/program.h"
 #include "base/status.h"
 #include "catalog/catalog.h"
+#include "ddl/definitions/cutover_steps.h"
+
+namespace twinleaf::ddl {
+class CutoverCompleter;
+}  // namespace twinleaf::ddl
 
 namespace twinleaf::aggregator {
 
 struct ExecutablePlan;
 
-// The tables that one transaction has used. A schema change publishes its definition before it
+// The tables that one transaction has used. A schema change can publish its definition before it
 // waits for open transactions, so their later statements could otherwise reach other rows or
 // columns under the same names.
 class TransactionTables {
@@ -41,6 +47,8 @@ class TransactionTables {
   // Fails with errors::kRetryable if `catalog` lacks a written table, or has replaced it in that
   // way.
   Status CheckWrittenTables(const catalog::Catalog& catalog) const;
+  // Returns whether a barrier at `version` waits for the transaction.
+  bool HasWrittenOlderVersion(access::TableVersion version) const;
 
   // Returns `catalog`, or a copy in which the written tables have the column defaults of their
   // first write. The copy is valid until a call with another version.
@@ -61,11 +69,15 @@ class TransactionTables {
   std::unique_ptr<catalog::Catalog> private_catalog_;
 };
 
+// Applies ddl::CutoverCompleter::CheckCutoverSteps() to `plan`. `used_tables` is null outside a
+// transaction.
+Status CheckCutovers(const ExecutablePlan& plan, const catalog::Catalog& catalog,
+                     const TransactionTables* used_tables, ddl::CutoverCompleter& cutovers);
+
 // Returns whether `plan` is a write or a locking read.
 bool LocksRows(const ExecutablePlan& plan);
 
-// Returns whether a name has passed from one column to another between two versions of a table.
-bool HasReassignedColumnName(const catalog::Table& earlier, const catalog::Table& later);
+using ddl::HasReassignedColumnName;
 
 }  // namespace twinleaf::aggregator
 

@@ -225,7 +225,11 @@ template <typename Statement>
 Status RunSchemaChange(const Statement& statement, const Request& request) {
   Session& session = request.session;
   ddl::SessionContext context = MakeSessionContext(session, ChooseDefiner(statement, session));
+  context.admit_changed_tables = [&session](std::span<const TableId> table_ids) {
+    return session.table_locks().AdmitChangedTables(table_ids);
+  };
   if constexpr (std::is_same_v<Statement, sql::BackupStatement>) {
+    if (!statement.is_restore) context.admit_changed_tables = nullptr;
     if (statement.has_accounts) {
       TL_ASSIGN_OR_RETURN(context.account_entries, ExportAccounts(session));
     }

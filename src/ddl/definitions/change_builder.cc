@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "ddl/definitions/cutover_steps.h"
+#include "ddl/definitions/name_reservations.h"
 #include "ddl/definitions/publication.h"
 #include "ddl/names.h"
 
@@ -48,6 +50,10 @@ bool ChangeBuilder::IsNameTaken(const sql::TableName& name) const {
          catalog().FindView(name.database, name.name) != nullptr;
 }
 
+Status ChangeBuilder::CheckNameIsStable(const sql::TableName& name) const {
+  return CheckUnreserved(snapshot_, replaced_job_, name);
+}
+
 Status ChangeBuilder::LockTable(const catalog::Table& table) {
   job_.add_locked_table_ids(table.id);
   for (const auto& [id, other_job] : snapshot_.jobs) {
@@ -82,14 +88,17 @@ Status ChangeBuilder::FinishJob() {
   TL_ASSIGN_OR_RETURN(const Publication publication, Publication::FromJob(catalog(), job_));
   if (!accepts_defects_) TL_RETURN_IF_ERROR(publication.Validate());
   publication.AddChildVersions(job_);
+  TL_RETURN_IF_ERROR(MarkCutovers(catalog(), job_));
   for (const Step& step : job_.steps()) {
     for (const TableChange& change : step.tables()) {
-      const catalog::TablePointer table = catalog().FindTable(change.table_id());
+      const catalog::TablePointer table = change.has_new_parent()
+                                              ? publication.FindTable(change.table_id())
+                                              : catalog().FindTable(change.table_id());
       if (table == nullptr || std::ranges::count(job_.locked_table_ids(), table->id) != 0) continue;
       TL_RETURN_IF_ERROR(LockTable(*table));
     }
   }
-  return OkStatus();
+  return ReserveNames(snapshot_, publication, replaced_job_, job_);
 }
 
 void ChangeBuilder::AddParentVersions(const catalog::Table& child, Step& step) const {

@@ -49,6 +49,9 @@ class ChangeBuilder {
   StatusOr<const catalog::Database*> GetDatabase(std::string_view name) const;
   // Returns whether a table or a view has the qualified `name`.
   bool IsNameTaken(const sql::TableName& name) const;
+  // Call it before reporting that the qualified `name` is taken. It fails like LockTable() while
+  // another job is changing that name. Without a table name, it concerns the database.
+  Status CheckNameIsStable(const sql::TableName& name) const;
 
   // Reserve a table for the job. While another job has it, they fail with errors::kLockWaitTimeout,
   // and the statement is planned again later. It queues for all tables that it has asked for.
@@ -60,9 +63,9 @@ class ChangeBuilder {
 
   // Lets the job publish definitions with defects, because a refusal would lose their rows.
   void AcceptDefects() { accepts_defects_ = true; }
-  // Every job passes through this after planning. It validates the job's Publication, and locks all
-  // tables that get new versions. A table's owner relies on its version, which a change of a view
-  // or of a related table raises too.
+  // Every job passes through this after planning. It validates the job's Publication, marks its
+  // cutovers, reserves its names, and locks all tables that get new versions. A table's owner
+  // relies on its version, which a change of a view or of a related table raises too.
   Status FinishJob();
 
   // Gives the parents of the foreign keys of `child` new versions in `step`, so that no statement

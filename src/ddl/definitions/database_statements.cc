@@ -96,6 +96,7 @@ Status PlanChange(const sql::CreateDatabase& statement, ChangeBuilder& builder) 
   builder.DescribeJob("CREATE DATABASE", {statement.name});
   builder.result().affected_rows = 1;
   if (Status status = ValidateNewDatabaseName(statement.name, builder.catalog()); !status.ok()) {
+    TL_RETURN_IF_ERROR(builder.CheckNameIsStable({statement.name}));
     const bool is_tolerated =
         statement.if_not_exists && HasErrorCode(status, errors::kDatabaseExists);
     return builder.ReportProblem(std::move(status), is_tolerated);
@@ -159,15 +160,13 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
 void RaiseViewBarrier(const sql::TableName& name, const ChangeBuilder& builder, Step& step) {
   const catalog::View* view = builder.catalog().FindView(name.database, name.name);
   if (view == nullptr) return;
+  step.set_fences_views(true);
   const auto plan = PlanView(*view, builder.catalog(), builder.session().find_virtual_table);
   if (!plan.ok()) return;
-  bool has_table = false;
   for (const planner::TableUse& use : ListAllUses(*plan)) {
     const catalog::TablePointer table = builder.catalog().FindTable(use.database, use.name);
     if (table != nullptr) AddVersionChange(table->id, step);
-    has_table |= table != nullptr;
   }
-  if (!has_table) step.set_fences_views(true);
 }
 
 Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
@@ -176,6 +175,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   if (statement.is_materialized) TL_RETURN_IF_ERROR(CheckMaterializedQuery(*statement.query));
   TL_RETURN_IF_ERROR(builder.GetDatabase(name.database).status());
   if (builder.IsNameTaken(name)) {
+    TL_RETURN_IF_ERROR(builder.CheckNameIsStable(name));
     if (!statement.or_replace) {
       return builder.ReportProblem(MakeTableExistsError(name), statement.if_not_exists);
     }

@@ -37,6 +37,22 @@ Status FindNewDefect(std::vector<Defect> defects, TableId id, const catalog::Cat
   return OkStatus();
 }
 
+TablePointer FindChangedTable(TableId id, const catalog::Catalog& base,
+                              const std::map<TableId, TablePointer>& tables) {
+  const auto found = tables.find(id);
+  return found != tables.end() ? found->second : base.FindTable(id);
+}
+
+Status ApplyTableChanges(const Step& step, const catalog::Catalog& base,
+                         std::map<TableId, TablePointer>& tables) {
+  for (const TableChange& change : step.tables()) {
+    const TablePointer table = FindChangedTable(change.table_id(), base, tables);
+    TL_ASSIGN_OR_RETURN(const TablePointer changed_table, ApplyTableChange(change, table));
+    if (changed_table != table) tables[change.table_id()] = changed_table;
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 Publication::Publication(const catalog::Catalog& base, std::map<TableId, TablePointer> tables)
@@ -48,16 +64,24 @@ Publication::Publication(const catalog::Catalog& base, std::map<TableId, TablePo
 
 StatusOr<Publication> Publication::FromJob(const catalog::Catalog& base, const Job& job) {
   std::map<TableId, TablePointer> tables;
-  for (const Step& step : job.steps()) {
-    for (const TableChange& change : step.tables()) {
-      const auto found = tables.find(change.table_id());
-      const TablePointer table =
-          found != tables.end() ? found->second : base.FindTable(change.table_id());
-      TL_ASSIGN_OR_RETURN(const TablePointer changed_table, ApplyTableChange(change, table));
-      if (changed_table != table) tables[change.table_id()] = changed_table;
-    }
-  }
+  for (const Step& step : job.steps()) TL_RETURN_IF_ERROR(ApplyTableChanges(step, base, tables));
   return Publication(base, std::move(tables));
+}
+
+StatusOr<Publication> Publication::ApplyStep(const Step& step) const {
+  std::map<TableId, TablePointer> tables = tables_;
+  TL_RETURN_IF_ERROR(ApplyTableChanges(step, base_, tables));
+  return Publication(base_, std::move(tables));
+}
+
+TablePointer Publication::FindTable(TableId id) const {
+  return FindChangedTable(id, base_, tables_);
+}
+
+TablePointer Publication::FindParent(const catalog::Table& child, const ForeignKey& key) const {
+  TablePointer parent = FindNamedParent(key);
+  if (parent == nullptr || key.state != catalog::SchemaState::kPublic) return parent;
+  return catalog::ValidateReference(child, key, *parent).ok() ? parent : nullptr;
 }
 
 Status Publication::Validate() const {

@@ -17,9 +17,19 @@ class Publication {
  public:
   // `base` must outlive this object. `tables` has the changed definitions, and null for a dropped
   // table.
-  Publication(const catalog::Catalog& base, std::map<TableId, catalog::TablePointer> tables);
+  explicit Publication(const catalog::Catalog& base,
+                       std::map<TableId, catalog::TablePointer> tables = {});
   // Takes the last definition of each table in the steps of `job`, which has not started.
   static StatusOr<Publication> FromJob(const catalog::Catalog& base, const Job& job);
+  // Returns the tables as they are after the further `step`.
+  StatusOr<Publication> ApplyStep(const Step& step) const;
+
+  // As in catalog::Catalog.
+  catalog::TablePointer FindTable(TableId id) const;
+  catalog::TablePointer FindParent(const catalog::Table& child,
+                                   const catalog::ForeignKey& key) const;
+  // Returns the unchanged tables with a foreign key that names a changed one.
+  std::vector<catalog::TablePointer> ListUnchangedChildren() const;
 
   // Fails with the first Defect that a changed table, or a child of one, does not have in `base`.
   // So a damaged table can still be altered. A missing parent is accepted, because
@@ -32,8 +42,6 @@ class Publication {
 
  private:
   catalog::TablePointer FindNamedParent(const catalog::ForeignKey& key) const;
-  // Returns the unchanged tables with a foreign key that names a changed one.
-  std::vector<catalog::TablePointer> ListUnchangedChildren() const;
 
   const catalog::Catalog& base_;
   std::map<TableId, catalog::TablePointer> tables_;

@@ -1,4 +1,4 @@
-// CREATE, DROP, TRUNCATE and RENAME, each of which is one step.
+// CREATE, DROP, TRUNCATE and RENAME, each of which publishes its result in one step.
 
 #include <fmt/format.h>
 
@@ -100,6 +100,9 @@ class Renamer {
 
   Status Rename(const sql::TableName& from, const sql::TableName& to) {
     TL_RETURN_IF_ERROR(builder_.GetDatabase(to.database).status());
+    for (const sql::TableName* name : {&from, &to}) {
+      TL_RETURN_IF_ERROR(builder_.CheckNameIsStable(*name));
+    }
     const TablePointer table = FindTable(from);
     const auto view = views_.find({from.database, from.name});
     if (table == nullptr && view == views_.end()) {
@@ -200,6 +203,7 @@ Status PlanChange(const sql::CreateTable& statement, ChangeBuilder& builder) {
   builder.DescribeJob("CREATE TABLE", name);
   TL_ASSIGN_OR_RETURN(const catalog::Database* database, builder.GetDatabase(name.database));
   if (!statement.is_temporary && builder.IsNameTaken(name)) {
+    TL_RETURN_IF_ERROR(builder.CheckNameIsStable(name));
     return builder.ReportProblem(MakeTableExistsError(name), statement.if_not_exists);
   }
   TL_ASSIGN_OR_RETURN(Table table, statement.like.has_value()

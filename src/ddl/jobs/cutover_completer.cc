@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "ddl/jobs/row_task.h"
 #include "ddl/parallel.h"
+#include "execution/maintenance/schema_version_check.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -18,6 +19,8 @@ using catalog::PendingCutover;
 constexpr Duration kPollPeriod = 2ms;
 // The fence may be waiting for the caller's own transaction.
 constexpr Duration kCutoverTimeout = 2s;
+// The job usually ends its fence within this time, which saves that of each SQL thread.
+constexpr Duration kFenceDelay = 50ms;
 
 // Returns the ids of `tables`, and of those in which their foreign keys can make a writer lock
 // rows. Adds those of the parents to `parent_ids` too.
@@ -46,7 +49,64 @@ std::set<TableId> FindLockedTables(const catalog::Catalog& catalog,
   return ids;
 }
 
+// Returns whether statements wait for the fence of the table of `change`.
+bool IsAwaited(const TableChange& change) { return change.is_replaced() || change.has_new_child(); }
+
+bool IsCutover(const Step& step) {
+  return !step.is_reversible() &&
+         (step.fences_views() || std::ranges::any_of(step.tables(), IsAwaited));
+}
+
+// Returns the current step of `job` if it is a cutover, the next one if the current one drains its
+// tables, and otherwise null.
+const Step* FindCutover(const Job& job) {
+  if (job.state() != Job::RUNNING) return nullptr;
+  const Step& step = job.steps(job.steps(0).ends_under_table_lock() ? 1 : 0);
+  return IsCutover(step) ? &step : nullptr;
+}
+
+// Returns whether a statement uses a definition of `step`, a cutover of `job`.
+bool UsesCutover(const StatementObjects& objects, const catalog::Catalog& catalog, const Job& job,
+                 const Step& step) {
+  const auto is_named = [&](TableId id) {
+    return std::ranges::count(objects.tables, id, &catalog::Table::id) != 0;
+  };
+  std::set<TableId> parent_ids;
+  const std::set<TableId> locked_ids = objects.locks_rows
+                                           ? FindLockedTables(catalog, objects.tables, parent_ids)
+                                           : std::set<TableId>();
+  const auto is_used_table = [&](const TableChange& change) {
+    const TableId id = change.table_id();
+    return (change.is_replaced() && (is_named(id) || locked_ids.contains(id))) ||
+           (change.has_new_parent() && objects.locks_rows && is_named(id));
+  };
+  const auto is_used_view = [&](const ObjectName& name) {
+    return std::ranges::any_of(objects.views, [&](const planner::TableUse& view) {
+      return view.database == name.database() && view.name == name.name();
+    });
+  };
+  return std::ranges::any_of(step.tables(), is_used_table) ||
+         std::ranges::any_of(job.reserved_names(), is_used_view);
+}
+
+// Returns whether the current step of `job` waits for the transaction of `objects` because of a
+// table of `cutover`.
+bool DelaysCutover(const StatementObjects& objects, const Job& job, const Step& cutover) {
+  const bool is_published = &cutover == &job.steps(0);
+  return std::ranges::any_of(job.steps(0).tables(), [&](const TableChange& current) {
+    if (!objects.has_written_older_version({current.table_id(), current.version()})) return false;
+    const auto change =
+        std::ranges::find(cutover.tables(), current.table_id(), &TableChange::table_id);
+    return change != cutover.tables().end() &&
+           (change->is_replaced() || (is_published && change->has_new_child()));
+  });
+}
+
 }  // namespace
+
+Status RaiseViewBarrier(const catalog::Catalog& catalog, access::DataClient& client) {
+  return client.RaiseTableBarrier({execution::kViewBarrierId, catalog.version()}, {});
+}
 
 Status RestartSequence(const Resources& resources, const catalog::Catalog& catalog,
                        TableId table_id, const Step& step) {
@@ -102,6 +162,61 @@ bool CutoverCompleter::HasTimedOutCutover() const {
   return std::ranges::any_of(attempts_, [](const auto& entry) {
     return entry.second->has_timed_out && entry.second->result != OkStatus();
   });
+}
+
+Status CutoverCompleter::CheckCutoverSteps(const catalog::Catalog& catalog,
+                                           const StatementObjects& objects) {
+  if (fenced_version_ == catalog.version()) return OkStatus();
+  // It is at least as new as `catalog`, and a job leaves a step only after its fence.
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  if (!snapshot.ok()) return OkStatus();  // No job runs.
+  bool has_cutover = false;
+  for (const auto& [id, job] : (*snapshot)->jobs) {
+    const Step* cutover = FindCutover(job);
+    has_cutover |= cutover != nullptr;
+    if (cutover == nullptr || !UsesCutover(objects, catalog, job, *cutover)) continue;
+    if (DelaysCutover(objects, job, *cutover)) {
+      return MakeError(errors::kRetryable,
+                       "Table definition has changed: {} '{}.{}' waits for this transaction; try "
+                       "restarting transaction",
+                       job.operation(), job.database(), job.table_name());
+    }
+    if (cutover == &job.steps(0)) TL_RETURN_IF_ERROR(PollFence(job));
+  }
+  if (has_cutover) return OkStatus();
+  fenced_version_ = catalog.version();
+  step_attempts_.clear();
+  return OkStatus();
+}
+
+Status CutoverCompleter::PollFence(const Job& job) {
+  std::shared_ptr<Attempt>& entry = step_attempts_[{job.id(), job.steps_size()}];
+  const std::optional<Status> result = entry == nullptr ? std::nullopt : entry->result;
+  if (result && result->ok()) return OkStatus();
+  if (entry == nullptr || result) {
+    entry = std::make_shared<Attempt>();
+    fibers_.Start([this, job, attempt = entry] { attempt->result = FenceStep(job); });
+  }
+  const std::string message =
+      fmt::format("{} '{}.{}' has not finished", job.operation(), job.database(), job.table_name());
+  if (!result) return MakeRetryError(access::RetryReason::kTableIsBusy, "{}", message);
+  return MakeError(errors::kRetryable, "{}: {}; try restarting transaction", message,
+                   GetMessage(*result));
+}
+
+Status CutoverCompleter::FenceStep(const Job& job) {
+  io::SleepFiber(kFenceDelay);
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  const Job* current_job = snapshot->FindJob(job.id());
+  if (current_job == nullptr || current_job->steps_size() < job.steps_size()) return OkStatus();
+  access::DataClient& client = *resources_.data_client;
+  TL_RETURN_IF_ERROR(store_.WaitForDistribution());
+  if (job.steps(0).fences_views()) TL_RETURN_IF_ERROR(RaiseViewBarrier(*snapshot->catalog, client));
+  for (const TableChange& change : job.steps(0).tables()) {
+    if (!IsAwaited(change)) continue;
+    TL_RETURN_IF_ERROR(client.RaiseTableBarrier({change.table_id(), change.version()}, {}));
+  }
+  return OkStatus();
 }
 
 // The job keeps that task until the sequence has passed all stored values.

@@ -99,11 +99,19 @@ void AddDrop(const catalog::Table& table, Step& step) {
   for (const catalog::StorageId id : table.GetStorageIds()) change.add_obsolete_storage_ids(id);
 }
 
-void AddVersionChange(TableId table_id, Step& step) { FindOrAddChange(table_id, step); }
+TableChange& AddVersionChange(TableId table_id, Step& step) {
+  return FindOrAddChange(table_id, step);
+}
 
 void AddEntries(const catalog::CatalogEditor& editor, Step& step) {
   step.mutable_puts()->insert(editor.change().puts().begin(), editor.change().puts().end());
   step.mutable_deletes()->MergeFrom(editor.change().deletes());
+}
+
+Step& InsertStep(Step step, int index, Job& job) {
+  *job.add_steps() = std::move(step);
+  for (int i = job.steps_size() - 1; i > index; --i) job.mutable_steps()->SwapElements(i, i - 1);
+  return *job.mutable_steps(index);
 }
 
 StatusOr<catalog::TablePointer> ApplyTableChange(const TableChange& change,
@@ -203,6 +211,8 @@ Status JobEditor::PublishFirstStep(Job job) {
       if (table == nullptr) continue;
       catalog::Table next_table = *table;
       next_table.version = change.version();
+      if (change.has_lock_storage_id()) next_table.lock.reset();
+      if (change.lock_storage_id() != 0) next_table.lock = {table->id, change.lock_storage_id()};
       editor_.PutTable(next_table);
     }
   }
@@ -212,6 +222,7 @@ Status JobEditor::PublishFirstStep(Job job) {
     job.clear_steps();
     job.clear_rollback_steps();
     job.clear_locked_table_ids();
+    job.clear_reserved_names();
     job.clear_user_lock_names();
   }
   PutJob(std::move(job));

@@ -50,9 +50,11 @@ TableChange& AddDefinition(const catalog::Table& table, Step& step);
 // Adds the removal of `table` and of its data to `step`.
 void AddDrop(const catalog::Table& table, Step& step);
 // Gives a table a new version in `step`, unless it already gets one there.
-void AddVersionChange(TableId table_id, Step& step);
+TableChange& AddVersionChange(TableId table_id, Step& step);
 // Adds the entries that `editor` changes to `step`.
 void AddEntries(const catalog::CatalogEditor& editor, Step& step);
+// Inserts `step` before the step at `index`.
+Step& InsertStep(Step step, int index, Job& job);
 
 // Returns the definition after `change`, but with any version. That is `table` itself if only the
 // version changes, and null after a drop. `table` is null if it does not exist yet.

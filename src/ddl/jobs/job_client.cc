@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <set>
+#include <vector>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
+#include "ddl/definitions/cutover_steps.h"
 #include "ddl/jobs/sorted_index_build.h"
 #include "ddl/migrations/view_migration.h"
 
@@ -23,6 +26,17 @@ constexpr Duration kElectionTimeout = 20s;
 bool NeedsNewSnapshot(const Status& status) {
   return status.ok() || HasErrorCode(status, errors::kOutcomeUnknown) ||
          HasErrorCode(status, errors::kVersionConflict);
+}
+
+// A queued job has no plan yet, so all its tables count.
+std::vector<TableId> ListChangedTables(const Job& job, const catalog::Catalog& catalog) {
+  std::vector<TableId> ids;
+  if (job.is_queued()) ids.assign(job.locked_table_ids().begin(), job.locked_table_ids().end());
+  for (const Step& step : job.steps()) {
+    for (const TableChange& change : step.tables()) ids.push_back(change.table_id());
+  }
+  std::erase_if(ids, [&](TableId id) { return catalog.FindTable(id) == nullptr; });
+  return ids;
 }
 
 }  // namespace
@@ -105,6 +119,7 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     return id;
   };
   bool may_have_started = false;
+  bool allows_drain = resources_.transport->GetClusterVersion() >= cluster_version::kSafetyFixes;
   while (true) {
     TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
                         may_have_started ? WaitForMaster() : store_.Synchronize());
@@ -131,6 +146,7 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     Job& job = builder.job();
     Status status = plan(builder);
     if (status.ok()) status = builder.FinishJob();
+    bool has_drain = false;
     if (HasErrorCode(status, errors::kLockWaitTimeout)) {
       TL_ASSIGN_OR_RETURN(job, MakeQueuedJob(job, own_job));
       if (job.steps().empty()) {
@@ -141,10 +157,15 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
       TL_RETURN_IF_ERROR(status);
       *result = builder.result();
       if (job.steps().empty()) return 0;
+      has_drain = allows_drain && AddDrainStep(*snapshot->catalog, builder.editor(), job);
       const HeldUserLocks& locks = session_.user_locks;
       job.set_connection_id(locks.connection_id);
       job.mutable_user_lock_names()->Assign(locks.names.begin(), locks.names.end());
       if (own_job != nullptr) editor.DeleteJob(own_job->id());
+    }
+    // If the catalog changes during this wait, Submit() fails and the job is planned again.
+    if (session_.admit_changed_tables) {
+      TL_RETURN_IF_ERROR(session_.admit_changed_tables(ListChangedTables(job, *snapshot->catalog)));
     }
     job.set_token(token);
     if (const SharedStatement* shared = session_.shared_statement) {
@@ -159,6 +180,11 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     }
     status = store_.Submit(builder.editor());
     if (status.ok() && !job.is_queued()) return record_start(id, job);
+    // A full catalog accepts a DROP only if its first step frees space.
+    if (has_drain && HasErrorCode(status, errors::kInvalidArgument)) {
+      allows_drain = false;
+      continue;
+    }
     const bool is_unknown = HasErrorCode(status, errors::kOutcomeUnknown);
     has_submitted |= status.ok() || is_unknown;
     may_have_started |= is_unknown && !job.is_queued();

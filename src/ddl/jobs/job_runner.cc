@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "access/retry_reason.h"
 #include "base/errors.h"
@@ -17,7 +18,6 @@
 #include "ddl/parallel.h"
 #include "ddl/recovery/rewrite_history.h"
 #include "execution/maintenance/backup_scan.h"
-#include "execution/maintenance/schema_version_check.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -46,6 +46,19 @@ Status MakeChangedJobError(uint64_t job_id) {
 bool IsOwnerAlive(const Job& job, const topology::ClusterMap& map) {
   const topology::Node* owner = map.FindNode(job.owner_node_id());
   return owner != nullptr && !owner->is_down() && owner->boot_id() == job.owner_boot_id();
+}
+
+// Returns the tables that have the lock of `job`.
+std::vector<catalog::TablePointer> ListLockableTables(const Job& job,
+                                                      const catalog::Catalog& catalog) {
+  std::set<TableId> ids = {job.table_id()};
+  for (const TableChange& change : job.steps(0).tables()) ids.insert(change.table_id());
+  std::vector<catalog::TablePointer> tables;
+  for (const TableId id : ids) {
+    const catalog::TablePointer table = catalog.FindTable(id);
+    if (table != nullptr && table->lock) tables.push_back(table);
+  }
+  return tables;
 }
 
 }  // namespace
@@ -154,7 +167,9 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   const Step& step = job.steps(0);
   const bool commits_load = !step.tasks().empty() && step.tasks(0).kind() == RowTask::COMMIT_LOAD;
   const catalog::TablePointer table = snapshot.catalog->FindTable(job.table_id());
-  if ((commits_load || step.ends_under_table_lock()) && (table == nullptr || !table->lock)) {
+  const std::vector<catalog::TablePointer> lockable_tables =
+      ListLockableTables(job, *snapshot.catalog);
+  if ((commits_load || step.ends_under_table_lock()) && lockable_tables.empty()) {
     return MakeError(errors::kCorruption, "The table of schema job {} has no lock", job.id());
   }
   const auto has_task = [&](RowTask::Kind kind) {
@@ -172,7 +187,8 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   }
   if (commits_load) {
     TL_RETURN_IF_ERROR(DecideLoad(
-        resources_, table, step.tasks(0), [&] { return LockTable(job, *table); }, &failure));
+        resources_, table, step.tasks(0), [&] { return LockTables(job, lockable_tables); },
+        &failure));
   } else if (job.owner_node_id() != 0) {
     if (IsOwnerAlive(job, *resources_.control_client->GetMap())) {
       store_.WaitForChange(snapshot.catalog->version(), 1s);
@@ -183,12 +199,13 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   } else {
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(store_.WaitForDistribution());
     if (step.fences_views()) {
-      TL_RETURN_IF_ERROR(
-          resources_.data_client->RaiseTableBarrier({execution::kViewBarrierId, job.id()}, {}));
+      TL_RETURN_IF_ERROR(RaiseViewBarrier(*snapshot.catalog, *resources_.data_client));
     }
     // A task's cursors exist only once its step has been fenced.
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(RaiseTableBarriers(job.steps(0)));
-    if (step.ends_under_table_lock()) TL_RETURN_IF_ERROR(ExportMovedRows(*table, next_job));
+    if (step.ends_under_table_lock() && table != nullptr) {
+      TL_RETURN_IF_ERROR(ExportMovedRows(*table, next_job));
+    }
     TL_RETURN_IF_ERROR(ExportLoadedRows(job));
     if (!job.steps(0).tasks().empty()) {
       // Only work on rows can stop a master, so one that stops during the waits above is not
@@ -224,12 +241,20 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   };
   if (!step.ends_under_table_lock()) return store_.UpdateJob(job.id(), store_progress);
 
-  TL_ASSIGN_OR_RETURN(const execution::ExclusiveTableLock lock, LockTable(job, *table));
+  TL_ASSIGN_OR_RETURN(const execution::ExclusiveTableLock lock, LockTables(job, lockable_tables));
   // Insertions can then continue if a partition is lost before the fence.
-  TL_RETURN_IF_ERROR(RestartSequence(resources_, *snapshot.catalog, table->id, job.steps(1)));
+  TL_RETURN_IF_ERROR(RestartSequence(resources_, *snapshot.catalog, job.table_id(), job.steps(1)));
   TL_RETURN_IF_ERROR(store_.UpdateJob(job.id(), store_progress));
   TL_RETURN_IF_ERROR(store_.WaitForDistribution());
-  return resources_.data_client->RaiseTableBarrier({table->id, table->version + 1}, {});
+  return RunForEachTable(lockable_tables, [&](const catalog::Table& locked) {
+    return resources_.data_client->RaiseTableBarrier({locked.id, locked.version + 1}, {});
+  });
+}
+
+Status JobRunner::RunForEachTable(std::span<const catalog::TablePointer> tables,
+                                  absl::FunctionRef<Status(const catalog::Table&)> run) {
+  return RunInParallel(resources_.environment.loop, tables.size(), kConcurrentFenceCount,
+                       [&](size_t index) { return run(*tables[index]); });
 }
 
 Status JobRunner::CheckTask(const Job& job) {
@@ -277,14 +302,15 @@ Status JobRunner::ExportLoadedRows(const Job& job) {
 
 // New transactions queue behind a request for the lock. So it first waits out the open ones without
 // the lock, and its timeout grows only as far as the later ones require.
-StatusOr<execution::ExclusiveTableLock> JobRunner::LockTable(const Job& job,
-                                                             const catalog::Table& table) {
+StatusOr<execution::ExclusiveTableLock> JobRunner::LockTables(
+    const Job& job, std::span<const catalog::TablePointer> tables) {
   access::DataClient& client = *resources_.data_client;
   for (Duration timeout = kMinTableLockTimeout;;
        timeout = std::min(2 * timeout, kMaxTableLockTimeout)) {
-    TL_RETURN_IF_ERROR(client.WaitForTransactions(table.id));
+    TL_RETURN_IF_ERROR(RunForEachTable(
+        tables, [&](const catalog::Table& table) { return client.WaitForTransactions(table.id); }));
     TL_RETURN_IF_ERROR(CheckTask(job));
-    auto lock = execution::ExclusiveTableLock::Acquire(client, *table.lock, timeout);
+    auto lock = execution::ExclusiveTableLock::Acquire(client, *tables[0]->lock, timeout);
     if (!HasErrorCode(lock.status(), errors::kLockWaitTimeout) &&
         !access::NeedsRestart(lock.status())) {
       return lock;

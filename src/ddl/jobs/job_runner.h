@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <set>
+#include <span>
 
 #include "base/status.h"
 #include "base/weak_pointer.h"
@@ -45,8 +46,11 @@ class JobRunner {
   Status ExportMovedRows(const catalog::Table& table, Job& job);
   // If the fences of the current step have ingested a load, waits briefly for the log archive.
   Status ExportLoadedRows(const Job& job);
-  // Takes the lock of the job's `table`, which delays its writers.
-  StatusOr<execution::ExclusiveTableLock> LockTable(const Job& job, const catalog::Table& table);
+  // Takes the lock that the job's `tables` share, which delays their writers.
+  StatusOr<execution::ExclusiveTableLock> LockTables(const Job& job,
+                                                     std::span<const catalog::TablePointer> tables);
+  Status RunForEachTable(std::span<const catalog::TablePointer> tables,
+                         absl::FunctionRef<Status(const catalog::Table&)> run);
   // Runs the current task for a limited time, and updates the cursors of `job`.
   Status RunTaskSlice(Job& job);
   // Advances `cursor` on its leaf until about `end_time`, or by one batch on this thread.

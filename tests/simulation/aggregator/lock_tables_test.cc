@@ -254,5 +254,44 @@ TEST_F(LockTablesTest, NeedsThePrivilegesOfMysql) {
   }
 }
 
+TEST_F(LockTablesTest, BlocksEveryChangeThatGivesTheLockedTableANewVersion) {
+  ExecuteAll(
+      *other_,
+      {"CREATE TABLE restored (id INT PRIMARY KEY REFERENCES notes (id))",
+       "BACKUP DATABASE shop TO 'first'", "DROP TABLE restored",
+       "ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES items (id)",
+       "CREATE TABLE child (id INT, CONSTRAINT owner FOREIGN KEY (id) REFERENCES notes (id))",
+       "CREATE MATERIALIZED VIEW total AS SELECT SUM(n) AS n FROM notes",
+       "CREATE VIEW recent AS SELECT id FROM notes", "SET lock_wait_timeout = 1"});
+  ExecuteAll(*client_, {"SET transaction_isolation = 'REPEATABLE-READ', autocommit = 0",
+                        "LOCK TABLES notes READ"});
+  ASSERT_EQ(Query("SELECT id FROM notes"), "1");
+  for (const char* change :
+       {"CREATE MATERIALIZED VIEW size AS SELECT COUNT(*) AS n FROM notes",
+        "DROP MATERIALIZED VIEW total", "CREATE TABLE later (id INT REFERENCES notes (id))",
+        "ALTER TABLE child DROP FOREIGN KEY owner", "DROP TABLE child",
+        "ALTER TABLE items RENAME COLUMN id TO number", "RENAME TABLE items TO goods",
+        "ALTER VIEW recent AS SELECT 1", "RENAME TABLE recent TO former", "DROP VIEW recent",
+        "RESTORE TABLE shop.restored FROM 'first'"}) {
+    EXPECT_THAT(other_->Query(change), IsError(1205)) << change;
+  }
+  ExecuteAll(*other_, {"CREATE TABLE copy LIKE notes", "SET lock_wait_timeout = 60"});
+  Start(*other_, "DROP TABLE child");
+  EXPECT_EQ(Query("SELECT id FROM notes"), "1");
+  ASSERT_EQ(Query("UNLOCK TABLES"), "OK");
+  EXPECT_EQ(other_->ReadAnswer(), "OK");
+}
+
+TEST_F(LockTablesTest, HoldersThatNeedEachOthersTablesDoNotWaitForever) {
+  ExecuteAll(*client_, {"CREATE TABLE first (id INT REFERENCES items (id))",
+                        "CREATE TABLE second (id INT REFERENCES items (id))",
+                        "SET innodb_lock_wait_timeout = 1", "LOCK TABLES first WRITE"});
+  ExecuteAll(*other_, {"LOCK TABLES second WRITE"});
+  Start(*other_, "DROP TABLE second");
+  EXPECT_THAT(Query("DROP TABLE first"), IsError(1205));
+  ASSERT_EQ(Query("UNLOCK TABLES"), "OK");
+  EXPECT_EQ(other_->ReadAnswer(), "OK");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

@@ -3,6 +3,7 @@
 #include "catalog/catalog.h"
 #include "catalog/catalog.pb.h"
 #include "ddl/jobs/job.h"
+#include "ddl/names.h"
 #include "tests/simulation/aggregator/catalog_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -180,6 +181,40 @@ TEST_F(StoredDefinitionTest, ACollidingKeyKeepsTheRelatedColumnsUntilItIsConvert
   Execute("ALTER TABLE t MODIFY name CHAR(3)");
   cluster_->RunFor(5s);
   EXPECT_EQ(Query("SELECT * FROM information_schema.legacy_collation_columns"), "");
+}
+
+TEST_F(StoredDefinitionTest, TwoTablesWithOneNameAreBothUsable) {
+  for (const char* name : {"first", "second"}) {
+    Execute(fmt::format("CREATE TABLE {0} SELECT '{0}' AS origin", name));
+  }
+  const TableId second_id = GetCatalog()->FindTable("shop", "second")->id;
+  EditTables([](catalog::Table& table) { table.name = "orders"; });
+  const std::string duplicate = fmt::format("orders#duplicate_{}", second_id);
+  EXPECT_EQ(Query("SHOW TABLES"), "orders;" + duplicate);
+  EXPECT_EQ(Query("SELECT origin FROM orders"), "first");
+  Execute("BACKUP DATABASE shop TO 'both'");
+  Execute(fmt::format("RENAME TABLE `{}` TO second", duplicate));
+  EXPECT_EQ(Query("SELECT origin FROM second"), "second");
+
+  EditTables([](catalog::Table& table) { table.name = "orders"; });
+  EXPECT_EQ(Query("DROP DATABASE shop"), "OK 2");
+  EXPECT_EQ(Query("RESTORE DATABASE shop FROM 'both'"), "OK 2");
+}
+
+TEST_F(StoredDefinitionTest, TheNameOfATableThatIsBeingRestoredIsTaken) {
+  Execute("CREATE TABLE orders (id INT PRIMARY KEY)");
+  EditTables([](catalog::Table& table) { table.name = ddl::MakeInternalName(table.name); });
+  Execute("CREATE TABLE other (id INT PRIMARY KEY)");
+  Execute("CREATE VIEW recent AS SELECT 1");
+  Execute("CREATE DATABASE archive");
+  Execute("CREATE TABLE archive.items (id INT PRIMARY KEY)");
+  Execute("CREATE MATERIALIZED VIEW archive.orders AS SELECT COUNT(*) AS n FROM archive.items");
+  for (const char* change :
+       {"RENAME TABLE other TO orders", "RENAME TABLE recent TO orders",
+        "ALTER TABLE other RENAME TO orders", "CREATE TABLE orders SELECT 1 AS a",
+        "RENAME TABLE archive.items TO items"}) {
+    EXPECT_THAT(Query(change), testing::StartsWith("ERROR 1050")) << change;
+  }
 }
 
 }  // namespace
