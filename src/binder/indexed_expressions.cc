@@ -108,7 +108,7 @@ class Substitution {
       }
     }
     if (arguments == condition->arguments()) return condition;
-    TL_ASSIGN_OR_RETURN(const Expression replaced,
+    TL_ASSIGN_OR_RETURN(Expression replaced,
                         expression::MakeCall(condition->function_id(), std::move(arguments)));
     if (!is_comparison || !ReplacesNull()) return replaced;
     return expression::MakeConjunction({replaced, condition});

@@ -137,9 +137,15 @@ StatusOr<LogicalQueryPointer> SubqueryBinder::ExtractVolatileFields(
       if (!is_repeated || !IsVolatile(field, statement_)) continue;
       if (query == nullptr)
         query = std::make_shared<LogicalQuery>(LogicalQuery{.is_volatile = true});
-      TL_ASSIGN_OR_RETURN(field, expression::Rewrite(field, join_row_subquery));
-      AddOutput(field, {.name = "operand"}, {}, *query, statement_.slots);
-      field = MakeOutputReference(query->outputs.back());
+      // An output would round the extra digits of a subquery's quotient.
+      const Expression operand =
+          field->IsCall(FunctionId::kQuotient) ? field->arguments()[0] : field;
+      TL_ASSIGN_OR_RETURN(Expression value, expression::Rewrite(operand, join_row_subquery));
+      AddOutput(std::move(value), {.name = "operand"}, {}, *query, statement_.slots);
+      TL_ASSIGN_OR_RETURN(field, expression::Rewrite(field, [&](const Expression& node) {
+                            return node == operand ? MakeOutputReference(query->outputs.back())
+                                                   : nullptr;
+                          }));
     }
   }
   return query;
