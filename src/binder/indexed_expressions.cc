@@ -87,8 +87,9 @@ class Substitution {
       : definition_(std::move(definition)), column_(std::move(column)), state_(state) {}
 
   Expression ReplaceSortKey(const Expression& value) {
-    return !ReplacesNull() && !IsLocalDate(definition_) && RepeatsDefinition(value) ? column_
-                                                                                    : value;
+    const bool keeps_order = !ReplacesNull() && !IsLocalDate(definition_) &&
+                             !IsNarrower(column_->type(), definition_->type());
+    return keeps_order && RepeatsDefinition(value) ? column_ : value;
   }
 
   // Returns a condition that is true for the same rows as `condition`.

@@ -8,9 +8,9 @@
 to a date, has its own scale, rounds a `DOUBLE(M, D)`, and after `IGNORE` can hold a clamped value or 0 for `NULL`.
 
 **Fix.** It replaces an operand only beside types that compare alike, in `LIKE` only for text, and for a narrower column
-only beside constants within its limits. For a `NOT NULL` column the original condition stays too. A sort key is still
-replaced by a narrower column, so rows that `IGNORE` has clamped are tied.
+only beside constants within its limits. For a `NOT NULL` column the original condition stays too. A sort key is
+replaced by neither kind of column.
 
-**Cost.** The other comparisons use no index. One with a narrower column is planned for each execution.
+**Cost.** The other comparisons and sorts use no index. One with a narrower column is planned for each execution.
 
 **Test.** `tests/sql/answers/indexed_expressions.test` and `tests/simulation/aggregator/plan_independence_test.cc`.
