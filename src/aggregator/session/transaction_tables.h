@@ -11,7 +11,6 @@
 #include "access/program.h"
 #include "base/status.h"
 #include "catalog/catalog.h"
-#include "ddl/definitions/cutover_steps.h"
 
 namespace twinleaf::ddl {
 class CutoverCompleter;
@@ -76,8 +75,6 @@ Status CheckCutovers(const ExecutablePlan& plan, const catalog::Catalog& catalog
 
 // Returns whether `plan` is a write or a locking read.
 bool LocksRows(const ExecutablePlan& plan);
-
-using ddl::HasReassignedColumnName;
 
 }  // namespace twinleaf::aggregator
 

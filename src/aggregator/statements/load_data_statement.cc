@@ -12,6 +12,7 @@
 #include "aggregator/statements/staged_loader.h"
 #include "base/errors.h"
 #include "base/node_memory.h"
+#include "ddl/definitions/cutover_steps.h"
 #include "ddl/parallel.h"
 #include "execution/maintenance/schema_version_check.h"
 #include "mysql/row_format.h"
@@ -118,7 +119,8 @@ std::vector<bool> FindBinaryFields(const sql::LoadDataStatement& statement,
 
 // `current` has the name of `table` in a later catalog, or is null.
 Status CheckColumnNames(const catalog::Table& table, const catalog::TablePointer& current) {
-  if (current == nullptr || current->id != table.id || !HasReassignedColumnName(table, *current)) {
+  if (current == nullptr || current->id != table.id ||
+      !ddl::HasReassignedColumnName(table, *current)) {
     return OkStatus();
   }
   return MakeError(errors::kRetryable, "Columns of table '{}' were renamed during LOAD DATA",

@@ -23,10 +23,10 @@ bool BuildsIndex(const Step& step) {
   return std::ranges::count(step.tasks(), RowTask::BUILD_INDEX, &RowTask::kind) != 0;
 }
 
-Step& InsertStep(int index, Job& job) {
-  job.add_steps()->set_is_reversible(true);
-  for (int i = job.steps_size() - 1; i > index; --i) job.mutable_steps()->SwapElements(i, i - 1);
-  return *job.mutable_steps(index);
+Step& InsertReversibleStep(int index, Job& job) {
+  Step& step = InsertStep({}, index, job);
+  step.set_is_reversible(true);
+  return step;
 }
 
 }  // namespace
@@ -71,12 +71,12 @@ void PlanSortedIndexBuild(const catalog::Table& table, ChangeBuilder& builder) {
   }
   job.mutable_steps(index + 2)->set_ended_change_log_id(task.change_log_id());
 
-  Step& sorting = InsertStep(index, job);
+  Step& sorting = InsertReversibleStep(index, job);
   AddVersionChange(table.id, sorting);
   add_task(RowTask::SORT_INDEX_ENTRIES, sorting);
   task.clear_definition();
   add_task(RowTask::MERGE_RUNS, sorting);
-  Step& ingestion = InsertStep(index + 1, job);
+  Step& ingestion = InsertReversibleStep(index + 1, job);
   AddVersionChange(table.id, ingestion);
   ingestion.mutable_tables(0)->add_ingested_load_ids(task.storage_id());
 

@@ -175,6 +175,19 @@ TEST_F(CutoverTest, StatementsCompleteTheCutoverIfTheMasterDies) {
   EXPECT_EQ(other->Query("SELECT id FROM events ORDER BY id"), "3;4");
 }
 
+TEST_F(CutoverTest, AFullCatalogStillAcceptsADrop) {
+  constexpr size_t kMaxCatalogSize = size_t{16} << 20;
+  Execute(fmt::format("ALTER TABLE events COMMENT '{}'", std::string(2000, 'x')));
+  topology::MapChange change;
+  const topology::CatalogState& state = GetState().catalog();
+  change.mutable_catalog()->set_expected_version(state.version());
+  (*change.mutable_catalog()->mutable_puts())["padding"].resize(kMaxCatalogSize -
+                                                                state.ByteSizeLong() - 20);
+  ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
+  ASSERT_THAT(Query("CREATE TABLE other (id INT)"), testing::HasSubstr("exceed its limit"));
+  EXPECT_EQ(Query("DROP TABLE events"), "OK");
+}
+
 class NewChildTest : public CutoverTest, public testing::WithParamInterface<std::string_view> {};
 
 TEST_P(NewChildTest, ADeletionThatWaitsForALockLeavesNoOrphan) {
