@@ -126,6 +126,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
+- [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
@@ -137,16 +138,21 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: clients
 
 - [Names in account statements were not validated](bugs/fixed/clients/account-statement-names.md)
+- [A column name ran as SQL when a dump was loaded into MySQL](bugs/fixed/clients/column-name-ends-comment.md)
 - [A partitioned aggregator accepted a dropped account](bugs/fixed/clients/cut-off-aggregator-accepts-login.md)
+- [CREATE USER ... DEFAULT ROLE granted any role](bugs/fixed/clients/default-role-without-grant.md)
 - [After USE, two drivers wrote to the previous database](bugs/fixed/clients/driver-database-tracking.md)
 - [IPv4 clients of an IPv6 socket got the wrong account](bugs/fixed/clients/dual-stack-hosts.md)
+- [mysqldump --all-databases wrote an empty dump](bugs/fixed/clients/dump-of-all-databases-was-empty.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
 - [SET GLOBAL stored the bits of a double](bugs/fixed/clients/global-double-variable.md)
 - [New connections missed a completed SET GLOBAL](bugs/fixed/clients/global-variable-delay.md)
+- [A driver committed half of a transaction after an error of COM_STMT_PREPARE](bugs/fixed/clients/ignored-prepare-error-cuts-transaction.md)
 - [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
 - [A latin1 connection stored text double-encoded](bugs/fixed/clients/latin1-statement-text.md)
 - [A latin1 connection stored other bytes than MySQL](bugs/fixed/clients/latin1-variable-parameter.md)
 - [LOCK TABLES locked nothing](bugs/fixed/clients/lock-tables-locked-nothing.md)
+- [After an error of long data, a prepared statement stored a DOUBLE as an integer](bugs/fixed/clients/long-data-error-loses-parameter-types.md)
 - [Settings for the next transaction applied to later ones](bugs/fixed/clients/next-transaction-settings.md)
 - [A DATETIME parameter lost its UTC offset](bugs/fixed/clients/parameter-utc-offset.md)
 - [Preparing a valid statement ended the aggregator](bugs/fixed/clients/prepare-crashes-aggregator.md)
@@ -162,6 +168,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Hints and session settings differed from MySQL](bugs/fixed/clients/session-settings.md)
 - [SHOW CREATE ignored ANSI_QUOTES](bugs/fixed/clients/show-create-ansi-quotes.md)
 - [SET_VAR hints were ignored](bugs/fixed/clients/statement-variable-scope.md)
+- [Accounts of one test module changed the results of another](bugs/fixed/clients/tests-share-accounts.md)
+- [A view with an unknown definer ran as the account that loaded it](bugs/fixed/clients/unknown-definer-became-loader.md)
 - [A view kept reading after REVOKE](bugs/fixed/clients/view-after-revoke.md)
 - [Overlapping read locks starved a write lock](bugs/fixed/clients/write-lock-starvation.md)
 
@@ -172,12 +180,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CREATE TABLE IF NOT EXISTS ... SELECT trusted an outdated schema](bugs/fixed/control-plane/create-select-trusts-stale-schema.md)
 - [A leaf that no aggregator reached was not replaced](bugs/fixed/control-plane/cut-leaf-idle-aggregators.md)
 - [RESTORE REDUNDANCY replaced a detached leaf](bugs/fixed/control-plane/detached-leaf-is-replaced.md)
+- [A dropped account logged in after a restart without a master](bugs/fixed/control-plane/dropped-account-after-power-loss.md)
 - [A leaf failed and recovered once a second](bugs/fixed/control-plane/flapping-leaf.md)
 - [A cut-off aggregator reported that it was ready](bugs/fixed/control-plane/isolated-aggregator-is-ready.md)
 - [A leaf that lost only large packets kept its primaries](bugs/fixed/control-plane/large-packet-loss.md)
 - [A lasting rise in latency demoted a leaf for ever](bugs/fixed/control-plane/lasting-link-delay.md)
+- [Leaf voters lost a catalog change in a restart](bugs/fixed/control-plane/leaf-voters-save-map-late.md)
 - [A leaf that was being removed did not fail over](bugs/fixed/control-plane/no-failover-during-removal.md)
 - [Only aggregators observed a leaf that was cut off from them](bugs/fixed/control-plane/observers-without-a-leaf.md)
+- [A leaf that restarted during REMOVE LEAF lost its copies too early](bugs/fixed/control-plane/removal-discards-complete-copy.md)
 - [REMOVE AGGREGATOR removed a leaf](bugs/fixed/control-plane/remove-aggregator-removes-leaf.md)
 - [A removed aggregator read from a demoted primary](bugs/fixed/control-plane/removed-aggregator-stale-read.md)
 - [A removed leaf replaced a new machine with its name](bugs/fixed/control-plane/removed-leaf-replaces-successor.md)
@@ -185,6 +196,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf with a slow link or slow disk reads was not demoted](bugs/fixed/control-plane/slow-links-and-reads.md)
 - [An aggregator applied a dropped check or a replaced view](bugs/fixed/control-plane/stale-aggregator-constraints.md)
 - [A cut-off aggregator listed an old schema](bugs/fixed/control-plane/stale-schema-listing.md)
+- [A witness-only leaf got partitions](bugs/fixed/control-plane/witness-only-leaf-gets-partitions.md)
 
 ## Fixed bugs: limits
 
@@ -196,7 +208,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A full epoll set aborted the node](bugs/fixed/limits/epoll-limit.md)
 - [A failed large statement kept its memory](bugs/fixed/limits/failed-statement-keeps-memory.md)
 - [Waiting transactions aborted both leaves](bugs/fixed/limits/fiber-limit.md)
+- [One full-text search failed both leaves of a pair](bugs/fixed/limits/fulltext-search-blocked-the-event-loop.md)
+- [Writing or indexing a long text caused failovers](bugs/fixed/limits/fulltext-write-blocked-the-event-loop.md)
 - [One function call exhausted a node's memory](bugs/fixed/limits/function-memory.md)
+- [The scenario `heavy-sorts` had become a test of speed](bugs/fixed/limits/heavy-sorts-measures-speed.md)
 - [Readers of one undecided row crowded out other reads](bugs/fixed/limits/hot-row-readers.md)
 - [One HTTP request exhausted a node](bugs/fixed/limits/http-request-memory.md)
 - [Identifiers had no length limit](bugs/fixed/limits/identifier-memory.md)
@@ -206,6 +221,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Concurrent loads exceeded the memory limit](bugs/fixed/limits/load-memory.md)
 - [A lack of kernel memory at a log write ended the node](bugs/fixed/limits/log-write-without-kernel-memory.md)
 - [Long texts stalled an aggregator before their statement ran](bugs/fixed/limits/long-text-stalls-loop.md)
+- [A few thousand materialized views ended both leaves at every start](bugs/fixed/limits/many-views-exhausted-fiber-stacks.md)
+- [The master's extra copy of a large catalog exceeded its memory limit](bugs/fixed/limits/master-copies-its-proposal.md)
 - [Heavy functions and large rows took an aggregator to 105% of its memory limit](bugs/fixed/limits/memory-outside-the-budget.md)
 - [Ordinary queries filled the plan cache](bugs/fixed/limits/plan-cache-memory.md)
 - [Ordinary queries filled the leaves' program caches](bugs/fixed/limits/program-cache-memory.md)
@@ -218,7 +235,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An overloaded leaf never shed multi-row writes](bugs/fixed/limits/survivor-never-sheds-writes.md)
 - [Unread results of many leaves exceeded the memory limit](bugs/fixed/limits/unread-fan-out-memory.md)
 - [An update of 18 MB exceeded a budget of 32 MiB](bugs/fixed/limits/update-holds-rows-three-times.md)
+- [The expressions of a materialized view ignored the memory limit and blocked the event loop](bugs/fixed/limits/view-expressions-ran-without-a-host.md)
+- [The merge of a materialized view needed more memory than the leaf had](bugs/fixed/limits/view-merge-exceeded-memory.md)
 - [One SELECT overflowed the stack](bugs/fixed/limits/window-stack-overflow.md)
+- [A write during `ALTER TABLE` evaluated the new columns on the event loop](bugs/fixed/limits/write-during-alter-blocked-the-event-loop.md)
 
 ## Fixed bugs: operations
 
@@ -243,14 +263,18 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A schema change divided a small load, or swapped its columns](bugs/fixed/operations/load-split-by-schema-change.md)
 - [NOW() changed within a load](bugs/fixed/operations/load-statement-time.md)
 - [A subquery of LOAD DATA had another value in each batch](bugs/fixed/operations/load-subquery-changes.md)
+- [A table name forged a log line](bugs/fixed/operations/name-forged-log-line.md)
 - [The package had the previous version and lacked the alert rules](bugs/fixed/operations/package-contents.md)
+- [PROMOTE STANDBY dropped all writes since the source's FINALIZE UPGRADE](bugs/fixed/operations/promotion-drops-writes-of-later-version.md)
 - [A refused upgrade kept the former release from starting](bugs/fixed/operations/refused-catalog-marks-directory.md)
 - [RESTORE got error 1197 on an idle cluster](bugs/fixed/operations/restore-exceeds-budget.md)
 - [RESTORE of many tables stopped both leaves](bugs/fixed/operations/restore-exhausts-descriptors.md)
 - [RESTORE kept a foreign key whose parent had changed](bugs/fixed/operations/restore-mismatched-parent.md)
 - [RESTORE hung with 6 MB of definitions](bugs/fixed/operations/restore-of-large-schema.md)
 - [A backup with duplicates from an earlier release could not be restored](bugs/fixed/operations/restore-of-old-duplicates.md)
+- [A restore gave the sessions of a dropped account their privileges back](bugs/fixed/operations/restored-account-revived-sessions.md)
 - [A restored default named its former database](bugs/fixed/operations/restored-qualified-default.md)
+- [--s3-ca-file still trusted the system's authorities](bugs/fixed/operations/s3-ca-file-kept-system-authorities.md)
 - [A stalled backup directory prevented every failover](bugs/fixed/operations/stalled-backup-directory.md)
 - [The upgrade of collations filled the disk of a leaf whose partner had failed](bugs/fixed/operations/upgrade-continues-during-outage.md)
 - [The upgrade of collations merged the children of distinct parents](bugs/fixed/operations/upgrade-merges-children.md)
@@ -262,6 +286,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Ids that were inserted again after FORCE were also generated](bugs/fixed/recovery/explicit-ids-after-force.md)
 - [The first aggregator's initial disk started a second history](bugs/fixed/recovery/first-aggregator-old-disk.md)
 - [FORCE rolled back half of a transaction from before the failure](bugs/fixed/recovery/force-aborts-committed-transaction.md)
+- [The fault checker took transactions in doubt for cut ones](bugs/fixed/recovery/force-check-rejects-valid-doubt.md)
 - [ATTACH LEAF ... FORCE covered half of a pair](bugs/fixed/recovery/force-covers-half-a-pair.md)
 - [The repair after FORCE deleted rows and left violations, silently](bugs/fixed/recovery/force-hides-violations.md)
 - [An outage or FORCE left storage that nothing deleted](bugs/fixed/recovery/force-leaks-storage.md)
@@ -272,6 +297,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [FORCE of an old disk rolls back part of an earlier commit](bugs/fixed/recovery/force-old-disk-splits-commit.md)
 - [FORCE preferred an emptied copy to the stale partner](bugs/fixed/recovery/force-prefers-emptied-copy.md)
 - [FORCE promoted an empty spare](bugs/fixed/recovery/force-promotes-empty-spare.md)
+- [DETACH LEAF and ATTACH LEAF with FORCE failed once a spare had replaced the leaf](bugs/fixed/recovery/force-refuses-replaced-leaf.md)
+- [FORCE with complete logs revived deleted rows, and stored rows twice](bugs/fixed/recovery/force-repeats-complete-key-change.md)
 - [FORCE restored a moved row with values that were never committed](bugs/fixed/recovery/force-restores-uncommitted-values.md)
 - [FORCE silently committed a refused write from stale disk images](bugs/fixed/recovery/force-revives-refused-write-after-stale-images.md)
 - [FORCE committed a write that had got error 1213](bugs/fixed/recovery/force-revives-refused-write.md)
@@ -286,9 +313,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Three kinds of read could be rolled back by an old disk](bugs/fixed/recovery/reads-without-positions.md)
 - [A leaf that failed during its removal left the map too early](bugs/fixed/recovery/removed-partner-as-evidence.md)
 - [The repair after FORCE numbered rows again](bugs/fixed/recovery/repair-repeats-numbering.md)
+- [The events of a forced recovery showed table names to everybody](bugs/fixed/recovery/repair-warning-showed-names.md)
 - [The master dropped the only current copy for a leaf with an old disk](bugs/fixed/recovery/replica-dropped-for-old-disk.md)
 - [A restored pair lost older rows after a change of the keys](bugs/fixed/recovery/restored-pair-loses-rows-of-key-change.md)
 - [The repair after FORCE took 11 s for 20 tiny tables](bugs/fixed/recovery/slow-repair-of-many-partitions.md)
+- [After a crash of both leaves, the witness log was unusable](bugs/fixed/recovery/tail-prevents-takeover.md)
 - [FORCE changed temporary tables without a report](bugs/fixed/recovery/temporary-tables-after-force.md)
 - [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
 
@@ -301,10 +330,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
 - [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)
+- [The commits of job threads left no evidence](bugs/fixed/replication/job-commits-leave-no-evidence.md)
 - [A restart after a large commit started a loop of failovers](bugs/fixed/replication/large-commit-failover-loop.md)
 - [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
+- [The process list showed SOURCE_PASSWORD](bugs/fixed/replication/source-password-in-process-list.md)
+- [A channel sent its password in clear text despite SOURCE_SSL = 1](bugs/fixed/replication/source-password-without-tls.md)
+- [A solo leaf chose a witness in its own failure domain](bugs/fixed/replication/witness-in-own-domain.md)
+- [Witnesses filled up with the records of pairs that were in sync again](bugs/fixed/replication/witness-keeps-obsolete-records.md)
 
 ## Fixed bugs: schema
 
@@ -314,8 +348,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Lowering AUTO_INCREMENT blocked all writes to the table](bugs/fixed/schema/auto-increment-reset-blocks-writes.md)
 - [VARCHAR(n) BINARY ignored the character set of its table](bugs/fixed/schema/binary-attribute.md)
 - [Binary and expression defaults were described wrongly](bugs/fixed/schema/binary-default-text.md)
+- [A cancelled load left an aggregator with a stale materialized view](bugs/fixed/schema/cancelled-load-stale-view.md)
 - [A cascade skipped the hidden columns of a schema change](bugs/fixed/schema/cascade-during-conversion.md)
+- [Schema changes ignored LOCK TABLES on the tables that they do not name](bugs/fixed/schema/change-ignores-table-lock.md)
 - [A transaction stored two defaults of one column](bugs/fixed/schema/default-changes-in-transaction.md)
+- [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)
+- [Row expiration trusted the wall clock of one leaf](bugs/fixed/schema/expiration-trusts-one-clock.md)
+- [A GLOBAL index prevented a foreign key to a reference or unsharded table](bugs/fixed/schema/global-index-refuses-foreign-key.md)
 - [IGNORE skipped rows for a schema job's temporary constraints](bugs/fixed/schema/ignore-temporary-checks.md)
 - [A busy or very large row kept a schema job from ending](bugs/fixed/schema/job-batch-timeouts.md)
 - [A schema job filled the disks of a pair](bugs/fixed/schema/job-fills-disk.md)
@@ -326,6 +365,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A key change gave a false error 1062 while a leaf was down](bugs/fixed/schema/key-change-false-duplicate.md)
 - [A key change lost the index entries of a row whose old key was updated](bugs/fixed/schema/key-change-misses-moved-row.md)
 - [A table refused all statements if the master died in its schema change](bugs/fixed/schema/master-dies-in-schema-change.md)
+- [A new child table got orphans](bugs/fixed/schema/new-child-gets-orphans.md)
 - [A new cascading foreign key refused valid deletes](bugs/fixed/schema/new-foreign-key-refuses-deletes.md)
 - [A new `AUTO_INCREMENT` sequence started below the largest value](bugs/fixed/schema/new-sequence-misses-moved-row.md)
 - [A new sequence repeated ids that were inserted during its job](bugs/fixed/schema/new-sequence-repeats-explicit-ids.md)
@@ -335,7 +375,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A default with a table qualifier failed after a rename](bugs/fixed/schema/qualified-default.md)
 - [Any schema change aborted queries that were sending rows](bugs/fixed/schema/query-aborted-by-schema-change.md)
 - [A column could not be renamed and numbered at once](bugs/fixed/schema/renamed-column-not-numbered.md)
+- [TRUNCATE, DROP and RENAME overtook older writers](bugs/fixed/schema/replacement-overtakes-writers.md)
 - [TRUNCATE and RENAME committed half of a transaction](bugs/fixed/schema/transaction-split-by-truncate.md)
+- [RENAME during RESTORE TABLE gave two tables one name](bugs/fixed/schema/two-tables-with-one-name.md)
 - [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
@@ -349,6 +391,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A condition captured the id of a row that was not changed](bugs/fixed/sql/assigning-conditions.md)
 - [ORDER BY ran an assignment before the sort](bugs/fixed/sql/assignment-alias-in-order.md)
 - [A comparison of two binary collations depended on its order](bugs/fixed/sql/binary-collation-join.md)
+- [A multi-row `DELETE` left orphans in a table without a primary key](bugs/fixed/sql/cascade-of-moved-row.md)
 - [A cascade of a shard key gave error 1452](bugs/fixed/sql/cascade-of-shard-key.md)
 - [Column names ignored case only for ASCII letters](bugs/fixed/sql/column-name-case.md)
 - [Two references to a common table had different sums](bugs/fixed/sql/common-table-sums.md)
@@ -370,11 +413,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SQL_CALC_FOUND_ROWS was refused with user-level locks](bugs/fixed/sql/found-rows-side-effects.md)
 - [A RANGE frame beyond the last date had only its peers](bugs/fixed/sql/frame-beyond-last-date.md)
 - [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
+- [Text that a function creates ignored `collation_connection`](bugs/fixed/sql/function-result-collation.md)
 - [No search used a global key with a prefix](bugs/fixed/sql/global-prefix-key-unused.md)
 - [Two names of one expression were one group key](bugs/fixed/sql/grouping-name-identity.md)
 - [HAVING took a column for a group key with an equal expression](bugs/fixed/sql/having-equal-column.md)
 - [INSERT IGNORE dropped a row that references itself](bugs/fixed/sql/ignore-drops-self-reference.md)
 - [IGNORE dropped all text after a character that the column lacks](bugs/fixed/sql/ignore-truncates-text.md)
+- [An index on an expression changed a comparison](bugs/fixed/sql/indexed-expression-comparison.md)
+- [An index on an expression disabled a materialized view](bugs/fixed/sql/indexed-expression-disables-view.md)
+- [An index on an expression changed answers in other time zones](bugs/fixed/sql/indexed-expression-time-zone.md)
 - [A subquery or window lost an implied order](bugs/fixed/sql/inherited-order.md)
 - [INSERT IGNORE into a self-referencing table kept the later duplicate](bugs/fixed/sql/insert-ignore-parent-order.md)
 - [An invalid date literal found no rows instead of an error](bugs/fixed/sql/invalid-date-literal.md)
@@ -384,31 +431,40 @@ describes the code at the time of writing, so its names and figures can be out o
 - [JSON_LENGTH refused a wildcard](bugs/fixed/sql/json-length-wildcard.md)
 - [JSON functions gave other scalars than MySQL](bugs/fixed/sql/json-scalar-types.md)
 - [JSON_SEARCH ignored the collation of its pattern](bugs/fixed/sql/json-search-collation.md)
+- [`JSON_TABLE` turned ISO 8601 times into `NULL`](bugs/fixed/sql/json-table-trailing-text.md)
 - [Writing back an unchanged JSON document counted as a change](bugs/fixed/sql/json-unchanged-update.md)
 - [UPPER and LOWER of latin1 text used Unicode's mappings](bugs/fixed/sql/latin1-case-mapping.md)
 - [A latin1 result dropped characters](bugs/fixed/sql/latin1-drops-characters.md)
 - [A latin1 TEXT column truncated values that fit](bugs/fixed/sql/latin1-text-capacity.md)
 - [Columns of release 0.2.0 silently merged keys that MySQL distinguishes](bugs/fixed/sql/legacy-collation-weights.md)
 - [LIKE ignored NO_BACKSLASH_ESCAPES and wildcards as escapes](bugs/fixed/sql/like-escapes.md)
+- [A subquery of `information_schema` in `LOAD DATA` read the file instead](bugs/fixed/sql/load-subquery-read-the-file.md)
 - [LOCATE missed a match in a long text](bugs/fixed/sql/locate-long-text.md)
+- [A locking search by a global unique key found no row](bugs/fixed/sql/locking-search-through-lookup.md)
 - [Operands of unrelated types gave other answers than in MySQL](bugs/fixed/sql/mixed-expressions.md)
 - [Rare expressions with operands of unrelated types differed from MySQL](bugs/fixed/sql/mixed-operand-types.md)
 - [Nested IN subqueries exhausted an aggregator](bugs/fixed/sql/nested-in-subquery.md)
+- [A nested `LIMIT` did not take the first rows of the index](bugs/fixed/sql/nested-limit-order.md)
 - [A condition went on after a NULL conjunct](bugs/fixed/sql/null-conjunct.md)
 - [A NULL variable made COALESCE compare as text](bugs/fixed/sql/null-variable-type.md)
 - [A column of an enclosing query counted as not grouped](bugs/fixed/sql/outer-column-not-grouped.md)
+- [A strict write stored the largest DOUBLE for the parameter '1e400'](bugs/fixed/sql/overflowing-parameter-is-stored.md)
 - [Searches through a prefix index missed rows](bugs/fixed/sql/prefix-index-ranges.md)
+- [One comparison used several results of a random subquery](bugs/fixed/sql/random-subquery-fields.md)
 - [Rare statements differed from MySQL](bugs/fixed/sql/rare-differences.md)
 - [Statements that had MySQL's answer got error 1235](bugs/fixed/sql/refused-operand-mixes.md)
 - [Regular expressions corrupted binary strings](bugs/fixed/sql/regexp-binary-strings.md)
 - [REGEXP_INSTR saw the text before its position](bugs/fixed/sql/regexp-position.md)
 - [A repeated local time split groups and broke the order](bugs/fixed/sql/repeated-hour-splits-groups.md)
 - [A repeated statement had its side effects twice](bugs/fixed/sql/repeated-side-effects.md)
+- [The uses of one subquery chose different tied rows](bugs/fixed/sql/repeated-subquery-ties.md)
 - [ROLLUP confused two keys with equal expressions](bugs/fixed/sql/rollup-equal-keys.md)
 - [ROLLUP returned a row for no input, and totals of another sample](bugs/fixed/sql/rollup-rows.md)
 - [A running total in a user variable lost its fraction](bugs/fixed/sql/running-total-variable.md)
+- [Safe update mode allowed writes of whole tables, and refused joins by key](bugs/fixed/sql/safe-updates-key-rule.md)
 - [Writes to a table that references itself went in partition order](bugs/fixed/sql/self-reference-row-order.md)
 - [Set operations and recursions lost digits](bugs/fixed/sql/set-operation-digits.md)
+- [`ONLY_FULL_GROUP_BY` accepted an ungrouped column of a `LATERAL` table](bugs/fixed/sql/single-row-table-dependence.md)
 - [A skipped row left a gap among the ids of one INSERT](bugs/fixed/sql/skipped-row-generated-ids.md)
 - [Literals from a subquery overrode the collation of a column](bugs/fixed/sql/subquery-literal-collation.md)
 - [A quotient differed from itself across a subquery](bugs/fixed/sql/subquery-quotient-digits.md)
@@ -419,6 +475,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [UNION turned characters into question marks](bugs/fixed/sql/union-character-set.md)
 - [MODIFY changed which of two duplicates an upsert updates](bugs/fixed/sql/unique-key-order.md)
 - [A subquery ran in the wrong partition if the outer key could not match](bugs/fixed/sql/unmatchable-shard-key.md)
+- [`ORDER BY ... LIMIT` and `MIN` missed low `BIGINT UNSIGNED` values](bugs/fixed/sql/unsigned-batch-order.md)
 - [The result of an UPDATE of a unique key depended on the shard key](bugs/fixed/sql/update-order.md)
 - [A subquery of an UPDATE read the statement's own writes](bugs/fixed/sql/update-reads-own-writes.md)
 - [An upsert ignored the table of an assigned column](bugs/fixed/sql/upsert-qualifier.md)
@@ -431,10 +488,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Names of user variables ignored only the case of ASCII letters](bugs/fixed/sql/variable-name-case.md)
 - [A user variable replaced bytes by question marks](bugs/fixed/sql/variable-replaces-bytes.md)
 - [Subqueries and conditions missed the assignments of their statement](bugs/fixed/sql/variables-in-subqueries.md)
+- [A materialized view had no rows for a range from the zero date](bugs/fixed/sql/view-range-invalid-bound.md)
 - [A view's rows depended on the reader's collation](bugs/fixed/sql/view-reader-collation.md)
+- [A materialized view answered for another time zone](bugs/fixed/sql/view-time-zone-of-text.md)
 - [A volatile derived table ran for each outer row](bugs/fixed/sql/volatile-derived-table.md)
 - [The left side of IN was evaluated for each item](bugs/fixed/sql/volatile-in-operand.md)
 - [A quotient did not equal its own window maximum](bugs/fixed/sql/window-quotient-comparison.md)
+- [An UPDATE or DELETE read tables without SELECT](bugs/fixed/sql/write-reads-without-select.md)
 - [The year 0 was a leap year](bugs/fixed/sql/year-zero-calendar.md)
 
 ## Fixed bugs: storage
@@ -451,8 +511,10 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: transactions
 
 - [The subquery of SET took no lock](bugs/fixed/transactions/assignment-subquery-takes-no-lock.md)
+- [After `COMMIT AND CHAIN`, a summary locked no source row](bugs/fixed/transactions/chained-summary-locks.md)
 - [A subquery that claims a row ran twice](bugs/fixed/transactions/claim-subquery-runs-twice.md)
 - [One wrong wall clock ended the real-time order of commits](bugs/fixed/transactions/clock-jump-breaks-order.md)
+- [A co-located subquery of a locking read used no snapshot](bugs/fixed/transactions/colocated-subquery-snapshot.md)
 - [A query whose first row needs no table always got error 1213](bugs/fixed/transactions/constant-row-aborts-transaction.md)
 - [A counter stayed shared after a rollback to a savepoint](bugs/fixed/transactions/counter-lock-after-savepoint.md)
 - [Counter updates of one row deadlocked when they added zero](bugs/fixed/transactions/counter-update-deadlock.md)
@@ -464,6 +526,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A refused large write kept its staged parts](bugs/fixed/transactions/fenced-write-keeps-parts.md)
 - [One failover gave error 1180 to an idle aggregator after a clock jump](bugs/fixed/transactions/idle-aggregator-unknown-outcome.md)
 - [An INSERT did not wait for the holder of its duplicate](bugs/fixed/transactions/insert-passes-row-lock.md)
+- [The ids of a large `INSERT ... SELECT` were not consecutive](bugs/fixed/transactions/insert-select-id-gaps.md)
 - [A large commit blocked plain reads of its rows on other leaves](bugs/fixed/transactions/large-commit-blocks-reads.md)
 - [A large write could commit after its user-level lock was lost](bugs/fixed/transactions/large-write-loses-fencing-token.md)
 - [Under clock skew, REPEATABLE READ saw later writes](bugs/fixed/transactions/lazy-snapshot-with-clock-skew.md)
@@ -483,6 +546,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that refused service delayed transactions on other pairs](bugs/fixed/transactions/refusing-pair-stalls-others.md)
 - [A rejected row could exhaust AUTO_INCREMENT](bugs/fixed/transactions/rejected-row-advances-sequence.md)
 - [Prepared rows stayed locked for 13 s after a network cut had healed](bugs/fixed/transactions/resolution-after-healed-cut.md)
+- [`ROLLBACK TO SAVEPOINT` after an aborted previous writer ended a leaf](bugs/fixed/transactions/savepoint-after-aborted-writer-released-too-much.md)
 - [sql_select_limit locked rows that it did not return](bugs/fixed/transactions/select-limit-locks.md)
 - [New and refilled leaves lost their rows in a compaction](bugs/fixed/transactions/sequence-number-zero.md)
 - [Two transactions deadlocked on one row with a global unique key](bugs/fixed/transactions/sharded-row-deadlock.md)
@@ -492,10 +556,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [MIN() with SKIP LOCKED locked a row in each partition](bugs/fixed/transactions/skip-locked-extreme.md)
 - [SKIP LOCKED lost rows of a hash join](bugs/fixed/transactions/skip-locked-loses-rows.md)
 - [Concurrent SKIP LOCKED consumers read the whole queue](bugs/fixed/transactions/skip-locked-reads-backlog.md)
+- [A clock snapshot showed wrong counters after a leaf's restart](bugs/fixed/transactions/snapshot-counts-replayed-increment-twice.md)
+- [Snapshots got error 1213 when other tables were truncated](bugs/fixed/transactions/snapshot-lost-during-truncate.md)
 - [A snapshot chose a reference table's copy on a failed leaf](bugs/fixed/transactions/snapshot-of-lost-reference-copy.md)
 - [A snapshot read a recreated table as empty](bugs/fixed/transactions/snapshot-of-recreated-table.md)
 - [A snapshot could not read a partition that it wrote after a move](bugs/fixed/transactions/snapshot-write-after-move.md)
 - [A locking read with LIMIT took the order of its subquery](bugs/fixed/transactions/subquery-order-in-locking-read.md)
+- [`FOR SHARE` in a summary did not lock its subqueries](bugs/fixed/transactions/summary-subquery-locks.md)
 - [UNLOCK TABLES did not commit](bugs/fixed/transactions/unlock-tables-commit.md)
 - [A locking read saw its unlocked tables outside the snapshot](bugs/fixed/transactions/unlocked-table-snapshot.md)
 - [A write of another table ended a table lock](bugs/fixed/transactions/unrelated-write-ends-table-lock.md)
@@ -505,3 +572,4 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An ALTER TABLE outlived its GET_LOCK](bugs/fixed/transactions/user-lock-schema-job.md)
 - [A leaf that skipped a map version raised no fencing barrier](bugs/fixed/transactions/user-lock-skipped-map-version.md)
 - [A write with error 1180 committed under the next GET_LOCK holder](bugs/fixed/transactions/user-lock-unknown-outcome.md)
+- [The merge of a materialized view ended a table lock](bugs/fixed/transactions/view-merge-ends-table-lock.md)
