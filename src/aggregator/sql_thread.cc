@@ -23,16 +23,21 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
              }),
       copy_checker_(resources.environment, resources.transport, resources.control_client),
       load_stages_(resources.environment, resources.transport, resources.control_client),
-      schema_service_({resources.environment, resources.data_client, resources.control_client,
-                       &server->sequences, server->options.storage, resources.transport,
-                       &load_stages_, [this] { return GetMetadata()->catalog; },
-                       [this] {
-                         locking::ResourceSet all_resources;
-                         all_resources.Add(locking::kAllResources, locking::Mode::kWrite);
-                         return lock_service_.gate().HasConflictingLock(all_resources);
-                       },
-                       [this](uint64_t lag) { statistics_->standby_lag_microseconds.Set(lag); }},
-                      /*runs_jobs=*/index == 0) {
+      schema_service_(
+          {resources.environment, resources.data_client, resources.control_client,
+           &server->sequences, server->options.storage, resources.transport, &load_stages_,
+           [this] { return GetMetadata()->catalog; },
+           [this] {
+             locking::ResourceSet all_resources;
+             all_resources.Add(locking::kAllResources, locking::Mode::kWrite);
+             return lock_service_.gate().HasConflictingLock(all_resources);
+           },
+           [this](uint64_t lag) { statistics_->standby_lag_microseconds.Set(lag); },
+           [this] { return GetMetadata()->global_variables.settings().is_server_read_only; },
+           [this](const catalog::Table& table) {
+             return expiration_control_.RegisterExpiration(table, *GetMetadata()->catalog);
+           }},
+          /*runs_jobs=*/index == 0) {
   DecodeMetadata();
 }
 

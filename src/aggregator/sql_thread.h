@@ -14,6 +14,7 @@
 #include "aggregator/peer_service.h"
 #include "aggregator/replication/channel_runner.h"
 #include "aggregator/server_state.h"
+#include "aggregator/session/expiration_control.h"
 #include "aggregator/session/temporary_storage.h"
 #include "aggregator/session/user_locks.h"
 #include "aggregator/statements/statement_cache.h"
@@ -47,6 +48,7 @@ class SqlThread {
   ddl::SchemaService& schema_service() { return schema_service_; }
   TemporaryStorage& temporary_storage() { return temporary_storage_; }
   UserLockTable& user_locks() { return user_locks_; }
+  ExpirationControl& expiration_control() { return expiration_control_; }
   locking::LockService& lock_service() { return lock_service_; }
   ConnectionMemory& connection_memory() { return connection_memory_; }
   PeerService& peers() { return peers_; }
@@ -119,6 +121,7 @@ class SqlThread {
   UserLockTable user_locks_;
   locking::LockService lock_service_{resources_.environment, resources_.transport,
                                      resources_.control_client};
+  ExpirationControl expiration_control_{resources_.environment, &lock_service_};
   PeerService peers_;
   topology::CopyChecker copy_checker_;
   ddl::LoadStageClient load_stages_;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,6 +20,10 @@
 #include "rpc/transport.h"
 #include "topology/control_client.h"
 #include "types/time_zone.h"
+
+namespace twinleaf::locking {
+class BackgroundUse;
+}  // namespace twinleaf::locking
 
 namespace twinleaf::ddl {
 
@@ -40,6 +45,12 @@ struct Resources {
   // Optional. Regularly gets the lag in microseconds on the master of a standby, and otherwise
   // zero.
   std::function<void(uint64_t)> report_standby_lag;
+  // Returns whether read_only is on, which forbids background changes too. Required on a thread
+  // that runs jobs.
+  std::function<bool()> is_read_only;
+  // Returns what the expiration of a table's rows uses, as a statement of this thread. Required on
+  // a thread that runs jobs.
+  std::function<std::unique_ptr<locking::BackgroundUse>(const catalog::Table&)> register_expiration;
   // SchemaService sets it. See AccessStorage().
   io::FiberGroup* storage_fibers = nullptr;
 };

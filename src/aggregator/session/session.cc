@@ -166,7 +166,12 @@ Status Session::ConfirmAccount() {
 
 Status Session::ChangeCatalog(
     absl::FunctionRef<Status(const Metadata&, catalog::CatalogEditor&)> edit) {
-  TL_RETURN_IF_ERROR(thread_->ChangeCatalog(edit));
+  TL_RETURN_IF_ERROR(
+      thread_->ChangeCatalog([&](const Metadata& metadata, catalog::CatalogEditor& editor) {
+        // read_only may have been turned on since the statement's admission.
+        if (table_locks_.expects_definition_change()) TL_RETURN_IF_ERROR(CheckServerIsWritable());
+        return edit(metadata, editor);
+      }));
   for (const std::string& name : thread_->WaitForAggregators()) {
     evaluation_.warnings.Add(
         MakeError(errors::kInternal,

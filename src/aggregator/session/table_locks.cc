@@ -19,6 +19,7 @@ using locking::Mode;
 using locking::ResourceSet;
 
 constexpr Duration kPollPeriod = std::chrono::milliseconds(100);
+constexpr Duration kExpirationPollPeriod = std::chrono::milliseconds(2);
 
 // A job can outlive its statement, and even its aggregator.
 StatusOr<bool> HasConflictingJob(const ResourceSet& locked, const SqlThread& thread) {
@@ -116,11 +117,18 @@ void TableLocks::Release(Kind kind) { GetLock(kind).reset(); }
 
 Status TableLocks::AdmitStatement(std::span<const planner::TableUse> uses,
                                   const ResourceSet& accesses) {
+  if (IsLoadingDump()) [[unlikely]] {
+    const auto insertion =
+        std::ranges::find(uses, planner::TableOperation::kInsert, &planner::TableUse::operation);
+    if (insertion != uses.end()) {
+      TL_RETURN_IF_ERROR(PauseExpirationForInsertion(insertion->database, accesses));
+    }
+  }
   if (HasLocks() || gate_->HasLocks()) [[unlikely]] {
     TL_RETURN_IF_ERROR(CheckOwnLocks(uses, accesses));
     TL_RETURN_IF_ERROR(WaitForOtherSessions(accesses, ComputeDeadline()));
   }
-  if (!uses.empty() && accesses.HasWrites()) TL_RETURN_IF_ERROR(session_->CheckServerIsWritable());
+  if (!uses.empty() && accesses.HasWrites()) TL_RETURN_IF_ERROR(AdmitWrite());
   used_resources_->AddAll(accesses);
   return OkStatus();
 }
@@ -131,13 +139,73 @@ Status TableLocks::AdmitDefinitionChange(std::span<const planner::TableUse> uses
   TL_RETURN_IF_ERROR(CheckOwnLocks(uses, accesses));
   TL_RETURN_IF_ERROR(AdmitClusterWide(uses, std::move(accesses), ComputeDeadline()));
   ExpectDefinitionChange();
+  is_loading_definitions_ |= IsLoadingDump();
   return session_->CheckServerIsWritable();
+}
+
+Status TableLocks::AdmitExpiringTable(std::string_view database, std::string_view name) {
+  if (!IsLoadingDump() || session_->metadata().catalog->FindTable(database, name) != nullptr) {
+    return OkStatus();
+  }
+  return PauseExpiration(MakeExpirationResource(database, name));
+}
+
+void TableLocks::EndStatement() {
+  session_->transaction().data().SetAdmittedCatalogVersion(0);
+  if (!IsLoadingDump() && !used_resources_->HasWrites()) {
+    expiration_pauses_.clear();
+    is_loading_definitions_ = false;
+  }
+  if (expects_definition_change_ || HasLocks()) UpdateLocksAfterStatement();
+}
+
+// This aggregator's catalog may be stale, or become stale before the write arrives, so the leaves
+// compare its version with their barriers.
+Status TableLocks::AdmitWrite() {
+  TL_RETURN_IF_ERROR(session_->CheckServerIsWritable());
+  if (!session_->identity().is_replication_applier) {
+    session_->transaction().data().SetAdmittedCatalogVersion(
+        session_->thread().GetMetadata()->version());
+  }
+  return OkStatus();
+}
+
+bool TableLocks::IsLoadingDump() const {
+  const SessionSettings& settings = session_->settings();
+  if (settings.checks_foreign_keys || session_->identity().is_replication_applier) return false;
+  // If no session checks foreign keys, only NO_AUTO_VALUE_ON_ZERO distinguishes a dump.
+  return !settings.generates_id_for_zero ||
+         session_->thread().GetMetadata()->global_variables.settings().checks_foreign_keys;
+}
+
+Status TableLocks::PauseExpirationForInsertion(std::string_view database,
+                                               const ResourceSet& accesses) {
+  SqlThread& thread = session_->thread();
+  for (const locking::Resource resource : thread.expiration_control().ListPausesForInsertion(
+           *thread.GetMetadata()->catalog, database, accesses, is_loading_definitions_)) {
+    TL_RETURN_IF_ERROR(PauseExpiration(resource));
+  }
+  return OkStatus();
+}
+
+Status TableLocks::PauseExpiration(locking::Resource resource) {
+  SqlThread& thread = session_->thread();
+  const std::shared_ptr<const ExpirationPause> pause =
+      thread.expiration_control().PauseExpiration(resource);
+  if (std::ranges::count(expiration_pauses_, pause) == 0) expiration_pauses_.push_back(pause);
+  for (const MonotonicTime deadline = ComputeDeadline(); pause->is_pending();) {
+    TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kExpirationPollPeriod, deadline));
+  }
+  return OkStatus();
 }
 
 Status TableLocks::AdmitChangedTables(std::span<const TableId> table_ids) {
   ResourceSet accesses = *used_resources_;
   for (const TableId id : table_ids) accesses.Add(id, Mode::kWrite);
-  if (accesses == *used_resources_) return OkStatus();
+  if (accesses == *used_resources_) {
+    // read_only may have been turned on since the statement's admission.
+    return expects_definition_change_ ? session_->CheckServerIsWritable() : OkStatus();
+  }
   MonotonicTime deadline = ComputeDeadline();
   if (HasLocks()) {
     const std::chrono::seconds timeout(session_->settings().lock_wait_timeout_seconds);

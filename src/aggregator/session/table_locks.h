@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "io/fiber.h"
@@ -19,6 +20,7 @@ class StatementGate;
 
 namespace twinleaf::aggregator {
 
+class ExpirationPause;
 class Session;
 
 // One session's side of table locks: those that it holds, and the admission of its statements past
@@ -78,9 +80,11 @@ class TableLocks {
 
   // Makes EndStatement() accept what the running statement changes in the locked definitions.
   void ExpectDefinitionChange() { expects_definition_change_ = true; }
-  void EndStatement() {
-    if (expects_definition_change_ || HasLocks()) UpdateLocksAfterStatement();
-  }
+  bool expects_definition_change() const { return expects_definition_change_; }
+  void EndStatement();
+
+  // Call it before the session creates a table of this name that may have a TTL.
+  Status AdmitExpiringTable(std::string_view database, std::string_view name);
 
  private:
   struct HeldLock;
@@ -98,6 +102,12 @@ class TableLocks {
                        const locking::ResourceSet& accesses);
   Status CheckHeldLocks();
   void HandleLockChange();
+  Status AdmitWrite();
+  // Returns whether the session's settings are those under which dumps are loaded.
+  bool IsLoadingDump() const;
+  Status PauseExpirationForInsertion(std::string_view database,
+                                     const locking::ResourceSet& accesses);
+  Status PauseExpiration(locking::Resource resource);
   void UpdateLocksAfterStatement();
   void AcceptDefinitions();
   size_t HashProtectedState(const HeldLock& held) const;
@@ -107,9 +117,12 @@ class TableLocks {
   locking::ResourceSet* used_resources_;
   io::FiberEvent event_;
   std::array<std::unique_ptr<HeldLock>, static_cast<size_t>(Kind::kCount)> locks_;
+  std::vector<std::shared_ptr<const ExpirationPause>> expiration_pauses_;
   Status loss_;
   bool is_waiting_ = false;
   bool expects_definition_change_ = false;
+  // Its current dump has changed a definition.
+  bool is_loading_definitions_ = false;
 };
 
 // MySQL's errors for a write under the session's own global lock, and for a statement that is not

@@ -123,6 +123,10 @@ Status AdmitSchemaChange(const sql::DdlStatement& statement, Session& session) {
   }
   if (const auto* alter = std::get_if<sql::AlterTable>(&statement.command)) {
     TL_RETURN_IF_ERROR(LockAlteredTable(*alter, session));
+  } else if (const auto* create = std::get_if<sql::CreateTable>(&statement.command);
+             create != nullptr && create->options.ttl) {
+    const planner::TableUse& use = collector.uses.front();
+    TL_RETURN_IF_ERROR(session.table_locks().AdmitExpiringTable(use.database, use.name));
   } else if (std::holds_alternative<sql::RenameTables>(statement.command)) {
     TL_RETURN_IF_ERROR(LockRenamedTables(collector, session));
   }

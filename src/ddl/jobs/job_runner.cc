@@ -401,13 +401,8 @@ Status JobRunner::AdvanceCursor(const Job& job, bool runs_on_leaves, MonotonicTi
   };
   const RowTask& task = job.steps(0).tasks(0);
   if (runs_on_leaves) {
-    Status status = RunSliceOnLeaf(tasks_, *resources_.control_client->GetMap(), *table, task,
-                                   end_time - resources_.environment.clock->GetMonotonicTime(),
-                                   cursor, check_interrupt);
-    // Only aggregators may use a table under LOCK TABLES, whose holder may be waiting for this job.
-    const bool may_be_locked = HasErrorCode(status, errors::kRetryable) &&
-                               resources_.has_session_locks && resources_.has_session_locks();
-    if (!may_be_locked || IsFinished(cursor) || !CheckTask(job).ok()) return status;
+    return RunSliceWithFallback(resources_, tasks_, *snapshot->catalog, table, task, end_time,
+                                cursor, check_interrupt);
   }
   return RunPacedBatch(resources_, *snapshot->catalog, table, task, cursor, check_interrupt);
 }

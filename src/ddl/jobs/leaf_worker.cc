@@ -18,6 +18,34 @@ constexpr uint32_t kMinCursorCount = 8;
 // The cursors of a schema job are stored in the catalog.
 constexpr uint32_t kMaxCursorCount = 512;
 
+Status RunSliceOnLeaf(jobs::TaskService& tasks, const topology::ClusterMap& map,
+                      const catalog::Table& table, const RowTask& task, Duration duration,
+                      Cursor& cursor, absl::FunctionRef<Status()> check_cancellation) {
+  const std::optional<rpc::Endpoint> worker = jobs::FindJobThread(map, cursor.partition());
+  if (!worker) {
+    return MakeError(errors::kRetryable, "partition {} has no primary", cursor.partition());
+  }
+  TaskSlice slice;
+  slice.set_table_id(table.id);
+  slice.set_table_version(table.version);
+  *slice.mutable_task() = task;
+  *slice.mutable_cursor() = cursor;
+  slice.set_duration_milliseconds(std::max(duration, Duration::zero()) /
+                                  std::chrono::milliseconds(1));
+  const Status status = tasks.RunAttempt(*worker, jobs::TaskMessage::Start::ROW_PASS, slice, cursor,
+                                         check_cancellation);
+  const Cursor& start = slice.cursor();
+  if (cursor.end_partition() != start.end_partition() ||
+      cursor.partition() - start.partition() > 1) {
+    cursor = start;
+    return MakeError(errors::kCorruption, "A leaf has returned a cursor outside partition {}",
+                     start.partition());
+  }
+  return HasErrorCode(status, errors::kLostAttempt)
+             ? MakeErrorFromText(errors::kRetryable, GetMessage(status))
+             : status;
+}
+
 }  // namespace
 
 LeafWorker::LeafWorker(const io::Environment& environment, rpc::Transport* transport,
@@ -56,6 +84,10 @@ Status LeafWorker::RunSlice(const TaskSlice& slice, const jobs::Attempt& attempt
       return MakeError(errors::kStaleSchema, "Table {} no longer has version {}", slice.table_id(),
                        slice.table_version());
     }
+    if (const uint64_t version = slice.task().admitted_catalog_version();
+        version != 0 && version != catalog->version()) {
+      return MakeError(errors::kRetryable, "The catalog no longer has version {}", version);
+    }
     TL_RETURN_IF_ERROR(RunPacedBatch(resources_, *catalog, table, slice.task(), cursor,
                                      attempt.check_cancellation));
   } while (!cursor.key().empty() && clock.GetMonotonicTime() < end_time);
@@ -80,32 +112,20 @@ Cursors MakePassCursors(const topology::ClusterMap& map) {
   return MakeCursors(0, map.partition_count(), (map.partition_count() + count - 1) / count);
 }
 
-Status RunSliceOnLeaf(jobs::TaskService& tasks, const topology::ClusterMap& map,
-                      const catalog::Table& table, const RowTask& task, Duration duration,
-                      Cursor& cursor, absl::FunctionRef<Status()> check_cancellation) {
-  const std::optional<rpc::Endpoint> worker = jobs::FindJobThread(map, cursor.partition());
-  if (!worker) {
-    return MakeError(errors::kRetryable, "partition {} has no primary", cursor.partition());
-  }
-  TaskSlice slice;
-  slice.set_table_id(table.id);
-  slice.set_table_version(table.version);
-  *slice.mutable_task() = task;
-  *slice.mutable_cursor() = cursor;
-  slice.set_duration_milliseconds(std::max(duration, Duration::zero()) /
-                                  std::chrono::milliseconds(1));
-  const Status status = tasks.RunAttempt(*worker, jobs::TaskMessage::Start::ROW_PASS, slice, cursor,
-                                         check_cancellation);
-  const Cursor& start = slice.cursor();
-  if (cursor.end_partition() != start.end_partition() ||
-      cursor.partition() - start.partition() > 1) {
-    cursor = start;
-    return MakeError(errors::kCorruption, "A leaf has returned a cursor outside partition {}",
-                     start.partition());
-  }
-  return HasErrorCode(status, errors::kLostAttempt)
-             ? MakeErrorFromText(errors::kRetryable, GetMessage(status))
-             : status;
+Status RunSliceWithFallback(const Resources& resources, jobs::TaskService& tasks,
+                            const catalog::Catalog& catalog, const catalog::TablePointer& table,
+                            const RowTask& task, MonotonicTime end_time, Cursor& cursor,
+                            absl::FunctionRef<Status()> check_cancellation) {
+  const io::Clock& clock = *resources.environment.clock;
+  const PartitionId partition = cursor.partition();
+  Status status = RunSliceOnLeaf(tasks, *resources.control_client->GetMap(), *table, task,
+                                 end_time - clock.GetMonotonicTime(), cursor, check_cancellation);
+  if (!HasErrorCode(status, errors::kRetryable) || cursor.partition() != partition) return status;
+  do {
+    TL_RETURN_IF_ERROR(check_cancellation());
+    TL_RETURN_IF_ERROR(RunPacedBatch(resources, catalog, table, task, cursor, check_cancellation));
+  } while (!cursor.key().empty() && clock.GetMonotonicTime() < end_time);
+  return OkStatus();
 }
 
 }  // namespace twinleaf::ddl

@@ -42,11 +42,14 @@ class LeafWorker {
 // Divides the partitions among about as many cursors as the cluster has leaf threads.
 Cursors MakePassCursors(const topology::ClusterMap& map);
 
-// Runs batches of `task` on the leaf of the partition of `cursor`, until that partition or
-// `duration` ends or a batch fails. It advances `cursor` also then. Must be called on a fiber.
-Status RunSliceOnLeaf(jobs::TaskService& tasks, const topology::ClusterMap& map,
-                      const catalog::Table& table, const RowTask& task, Duration duration,
-                      Cursor& cursor, absl::FunctionRef<Status()> check_cancellation);
+// Runs batches of `task` on the leaf of the partition of `cursor`, until that partition ends,
+// `end_time` passes or a batch fails. It advances `cursor` also then. After errors::kRetryable it
+// continues on this thread: the leaf may not reach another pair, and is not admitted to a table
+// under LOCK TABLES. Must be called on a fiber.
+Status RunSliceWithFallback(const Resources& resources, jobs::TaskService& tasks,
+                            const catalog::Catalog& catalog, const catalog::TablePointer& table,
+                            const RowTask& task, MonotonicTime end_time, Cursor& cursor,
+                            absl::FunctionRef<Status()> check_cancellation);
 
 }  // namespace twinleaf::ddl
 

@@ -16,6 +16,7 @@
 #include "execution/maintenance/key_scan.h"
 #include "execution/statement.h"
 #include "execution/table_codec.h"
+#include "locking/background_use.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
@@ -112,6 +113,7 @@ Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
         planner::PlanStatement(statement, {.catalog = &catalog, .database = table->database}));
     const plan::WriteTarget& target = std::get<plan::Modify>(plan.statement.body).targets.front();
     const std::unique_ptr<access::DataSession> session = client.CreateSession();
+    session->SetAdmittedCatalogVersion(catalog.version());
     execution::StatementContext context{.client = &client,
                                         .session = session.get(),
                                         .sequences = resources.sequences,
@@ -167,27 +169,46 @@ void ExpirationScheduler::StartDuePasses() {
   }
   for (auto& [id, due_time] : due_times_) {
     if (due_time > now) continue;
+    // A pass that waited for a lock would delay those of other tables.
+    const catalog::TablePointer table = catalog.FindTable(id);
+    if (table != nullptr && resources_.register_expiration(*table)->HasConflictingLock()) continue;
     due_time = MonotonicTime::max();
     fibers_.StartOrQueue([this, table_id = id] { RunPass(table_id); });
   }
 }
 
+Status ExpirationScheduler::RunSlice(TableId id, Cursor& cursor) {
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  const catalog::TablePointer table = FindExpiringTable(id);
+  if (table == nullptr || resources_.is_read_only()) {
+    cursor.set_partition(cursor.end_partition());
+    return OkStatus();
+  }
+  // A leaf that has missed a table lock does not refuse its own job thread.
+  const std::unique_ptr<locking::BackgroundUse> use = resources_.register_expiration(*table);
+  RowTask task;
+  task.set_kind(RowTask::EXPIRE_ROWS);
+  task.set_admitted_catalog_version(snapshot->catalog->version());
+  const auto check_cancellation = [&] {
+    return use->HasConflictingLock()
+               ? MakeError(errors::kRetryable, "A lock conflicts with the TTL of table {}", id)
+               : OkStatus();
+  };
+  TL_RETURN_IF_ERROR(check_cancellation());
+  return RunSliceWithFallback(
+      resources_, tasks_, *snapshot->catalog, table, task,
+      resources_.environment.clock->GetMonotonicTime() + kCheckpointInterval, cursor,
+      check_cancellation);
+}
+
 void ExpirationScheduler::RunPass(TableId id) {
   const io::Clock& clock = *resources_.environment.clock;
   const MonotonicTime start_time = clock.GetMonotonicTime();
-  RowTask task;
-  task.set_kind(RowTask::EXPIRE_ROWS);
   Duration scan_time{};  // The sum over all cursors.
   const auto run_slice = [&](Cursor& cursor) {
-    const catalog::TablePointer table = FindExpiringTable(id);
-    if (table == nullptr) {
-      cursor.set_partition(cursor.end_partition());
-      return OkStatus();
-    }
     const MonotonicTime slice_time = clock.GetMonotonicTime();
     const uint64_t earlier_count = cursor.row_count();
-    const Status status = RunSliceOnLeaf(tasks_, *resources_.control_client->GetMap(), *table, task,
-                                         kCheckpointInterval, cursor, OkStatus);
+    const Status status = RunSlice(id, cursor);
     // Deletions and retries are not overhead, so they earn no pause.
     const Duration deletion_time =
         kDeletionTime * static_cast<int64_t>(cursor.row_count() - earlier_count);

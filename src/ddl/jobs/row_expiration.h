@@ -6,6 +6,7 @@
 
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
+#include "ddl/jobs/job.pb.h"
 #include "io/fiber.h"
 #include "jobs/task_service.h"
 
@@ -13,7 +14,8 @@
 namespace twinleaf::ddl {
 
 // One batch of EXPIRE_ROWS. It deletes at most `max_row_count` rows as DELETE does, and skips those
-// that are locked or that a foreign key restricts. Must be called on a fiber.
+// that are locked, that a foreign key restricts, or whose actions fail. The caller has checked
+// read_only in `catalog`. Must be called on a fiber.
 Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
                   const catalog::TablePointer& table, uint32_t max_row_count,
                   execution::TablePosition& position);
@@ -30,6 +32,9 @@ class ExpirationScheduler {
   catalog::TablePointer FindExpiringTable(TableId id);
   void StartDuePasses();
   void RunPass(TableId id);
+  // Advances `cursor` for a limited time. It finishes the cursor if the table's rows no longer
+  // expire.
+  Status RunSlice(TableId id, Cursor& cursor);
 
   const Resources& resources_;
   CatalogStore& store_;

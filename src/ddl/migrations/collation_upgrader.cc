@@ -224,6 +224,9 @@ Status CollationUpgrader::StartNextJob() {
   if (resources_.has_session_locks && resources_.has_session_locks()) {
     return MakeError(errors::kRetryable, "a session has locked tables");
   }
+  if (resources_.is_read_only && resources_.is_read_only()) {
+    return MakeError(errors::kRetryable, "read_only is on");
+  }
   const SessionContext session{.allow_zero_dates = true, .allow_zero_date_parts = true};
   const WallTime now = resources_.environment.clock->GetWallTime();
   Status status;

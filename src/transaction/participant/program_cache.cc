@@ -46,6 +46,15 @@ class ReloadingProgram final : public access::LoadedProgram {
     return program->Run(context);
   }
 
+  // Only the shard's loop calls it.
+  bool ChangesVisibleRows() const override {
+    if (!changes_visible_rows_) {
+      const auto program = FindOrLoadProgram();
+      changes_visible_rows_ = !program.ok() || (*program)->ChangesVisibleRows();
+    }
+    return *changes_visible_rows_;
+  }
+
  private:
   StatusOr<std::shared_ptr<const LoadedProgram>> FindOrLoadProgram() const {
     if (code_.size() > kMaxSmallCodeSize) return loader_(code_);
@@ -64,6 +73,7 @@ class ReloadingProgram final : public access::LoadedProgram {
   std::shared_ptr<RecentPrograms> recent_programs_;
   mutable std::mutex mutex_;  // Scan threads run programs too.
   mutable std::weak_ptr<const LoadedProgram> loaded_;
+  mutable std::optional<bool> changes_visible_rows_;
 };
 
 std::vector<access::TableVersion> ListTables(const DefineProgram& definition) {

@@ -8,8 +8,11 @@ namespace {
 using namespace std::chrono_literals;
 using simulation::SimulatedNode;
 
+// Covers the pause of the expiration after a load, and the next pass.
+constexpr Duration kResumptionTime = 40s;
 constexpr std::string_view kCreateCarts =
     "CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME) TTL = time + INTERVAL 1 DAY";
+constexpr std::string_view kCreateOrders = "CREATE TABLE orders (cart INT REFERENCES carts (id))";
 
 class BackgroundWriterTest : public ClusterFixture {
  protected:
@@ -50,6 +53,25 @@ class BackgroundWriterTest : public ClusterFixture {
   }
 };
 
+TEST_F(BackgroundWriterTest, NoRowExpiresUnderReadOnly) {
+  Execute(kCreateCarts);
+  Execute(MakeCartInsertion(3s));
+  Execute("SET GLOBAL read_only = ON");
+  EXPECT_EQ(CountCartsAfter(15s), "32");
+  Execute("SET GLOBAL read_only = OFF");
+  EXPECT_EQ(CountCartsAfter(8s), "0");
+}
+
+TEST_F(BackgroundWriterTest, NoRowExpiresUnderALockThatALeafHasMissed) {
+  Execute(kCreateCarts);
+  Execute(MakeCartInsertion(5s));
+  SetSeparated(cluster_->GetAggregator(2), cluster_->GetLeaf(0), true);
+  Execute("LOCK TABLES carts READ");
+  EXPECT_EQ(CountCartsAfter(15s), "32");
+  Execute("UNLOCK TABLES");
+  EXPECT_EQ(CountCartsAfter(8s), "0");
+}
+
 TEST_F(BackgroundWriterTest, AViewMergeEndsNoLock) {
   Execute("CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME)");
   Execute("CREATE MATERIALIZED VIEW v AS SELECT time, COUNT(*) AS n FROM carts GROUP BY time");
@@ -61,6 +83,38 @@ TEST_F(BackgroundWriterTest, AViewMergeEndsNoLock) {
   SetSeparated(cluster_->GetAggregator(2), cluster_->GetLeaf(0), false);
   cluster_->RunFor(5s);
   Execute("UNLOCK TABLES");
+}
+
+TEST_F(BackgroundWriterTest, ADumpKeepsParentsUntilItsChildrenAreLoaded) {
+  Execute("SET foreign_key_checks = 0");
+  Execute(kCreateCarts);
+  Execute(MakeCartInsertion());
+  cluster_->GetMaster().Kill();
+  cluster_->RunFor(kResumptionTime);
+  Execute(kCreateOrders);
+  Execute("INSERT INTO orders VALUES (1), (2), (3)");
+  Execute("SET foreign_key_checks = 1");
+  cluster_->RunFor(kResumptionTime);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM carts"), "3");
+}
+
+TEST_F(BackgroundWriterTest, ALoadOnSeveralConnectionsKeepsParents) {
+  Execute(kCreateCarts);
+  Execute(kCreateOrders);
+  Execute("CREATE TABLE notes (id INT)");
+  LoadFile(1, {MakeCartInsertion()});
+  cluster_->RunFor(20s);
+  LoadFile(2, {"INSERT INTO notes VALUES (1)"});
+  cluster_->RunFor(20s);
+  LoadFile(0, {"INSERT INTO orders VALUES (1), (2), (3)"});
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "3");
+}
+
+TEST_F(BackgroundWriterTest, ATableWithoutChildrenExpiresDespiteUncheckedInsertions) {
+  Execute(kCreateCarts);
+  Execute("SET foreign_key_checks = 0");
+  Execute(MakeCartInsertion());
+  EXPECT_EQ(CountCartsAfter(8s), "0");
 }
 
 TEST_F(BackgroundWriterTest, AStaleDiskWithoutTheBatchesOfAJobThreadDoesNotServe) {
@@ -82,6 +136,16 @@ TEST_F(BackgroundWriterTest, AStaleDiskWithoutTheBatchesOfAJobThreadDoesNotServe
   leaf.disk().RestoreImage(image);
   cluster_->StartNode(leaf);
   EXPECT_THAT(CountCartsAfter(20s), ::testing::StartsWith("ERROR 1213"));
+}
+
+TEST_F(BackgroundWriterTest, AJobEndsWhileLeavesOfDifferentPairsAreSeparated) {
+  Execute("CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME)");
+  Execute(MakeCartInsertion(24h));
+  Execute("UPDATE carts SET time = time - INTERVAL id MINUTE");
+  SeparatePairs();
+  Execute("CREATE UNIQUE INDEX by_time ON carts (time)");
+  Execute("ALTER TABLE carts TTL = time + INTERVAL 1 SECOND");
+  EXPECT_EQ(CountCartsAfter(15s), "0");
 }
 
 TEST_F(BackgroundWriterTest, ARowWhoseActionFailsDoesNotStopTheExpiration) {

@@ -1,0 +1,125 @@
+#include "aggregator/session/expiration_control.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "aggregator/session/table_accesses.h"
+#include "locking/cluster_lock.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using locking::Mode;
+using locking::ResourceSet;
+
+constexpr Duration kMaintenancePeriod = std::chrono::milliseconds(500);
+// How long a pause outlasts its last user.
+constexpr Duration kPauseRetention = std::chrono::seconds(30);
+
+ResourceSet ListDeletionAccesses(const catalog::Table& table, const catalog::Catalog& catalog) {
+  ResourceSet accesses;
+  accesses.Add(table.id, Mode::kWrite);
+  AddRelatedTables(table, planner::TableOperation::kDelete, catalog, accesses);
+  return accesses;
+}
+
+}  // namespace
+
+locking::Resource MakeExpirationResource(std::string_view database, std::string_view table_name) {
+  // No database has an empty name.
+  return locking::MakeNameResource("",
+                                   absl::StrCat(locking::MakeNameResource(database, table_name)));
+}
+
+ExpirationPause::ExpirationPause(locking::LockService* service, locking::Resource resource)
+    : service_(service), resource_(resource) {
+  AcquireLock();
+}
+
+ExpirationPause::~ExpirationPause() = default;
+
+void ExpirationPause::ReacquireLostLock() {
+  if (lock_->CheckValidity().ok()) return;
+  is_pending_ = false;
+  AcquireLock();
+}
+
+void ExpirationPause::AcquireLock() {
+  ResourceSet resources;
+  resources.Add(resource_, Mode::kRead);
+  lock_ = std::make_unique<locking::ClusterLock>(service_, resources, /*is_urgent=*/true, [this] {
+    if (lock_ != nullptr && lock_->IsConfirmed()) is_pending_ = false;
+  });
+}
+
+ExpirationControl::ExpirationControl(const io::Environment& environment,
+                                     locking::LockService* lock_service)
+    : clock_(environment.clock), lock_service_(lock_service), timer_(environment.loop) {}
+
+std::unique_ptr<locking::BackgroundUse> ExpirationControl::RegisterExpiration(
+    const catalog::Table& table, const catalog::Catalog& catalog) {
+  ResourceSet accesses = ListDeletionAccesses(table, catalog);
+  accesses.Add(MakeExpirationResource(table.database, table.name), Mode::kWrite);
+  return std::make_unique<locking::BackgroundUse>(&lock_service_->gate(), std::move(accesses));
+}
+
+std::vector<locking::Resource> ExpirationControl::ListPausesForInsertion(
+    const catalog::Catalog& catalog, std::string_view database, const ResourceSet& accesses,
+    bool may_add_children) {
+  if (std::exchange(catalog_version_, catalog.version()) != catalog.version()) {
+    expiring_tables_.clear();
+    for (const auto& [id, table] : catalog.tables()) {
+      if (!table->FindTtlColumn()) continue;
+      expiring_tables_.push_back(
+          {table->database, MakeExpirationResource(table->database, table->name),
+           ListDeletionAccesses(*table, catalog), !catalog.GetReferencingKeys(*table).empty()});
+    }
+  }
+  std::vector<locking::Resource> resources;
+  for (const ExpiringTable& table : expiring_tables_) {
+    const bool is_related = table.has_children && table.deletion_accesses.ConflictsWith(accesses);
+    const bool may_continue_load =
+        (table.has_children || may_add_children) && table.database == database;
+    if (is_related || (may_continue_load && IsPaused(table.resource))) {
+      resources.push_back(table.resource);
+    }
+  }
+  return resources;
+}
+
+std::shared_ptr<const ExpirationPause> ExpirationControl::PauseExpiration(
+    locking::Resource resource) {
+  PauseEntry& entry = pauses_[resource];
+  if (entry.pause == nullptr) {
+    entry.pause = std::make_shared<ExpirationPause>(lock_service_, resource);
+  }
+  entry.last_use_time = clock_->GetMonotonicTime();
+  if (!timer_.is_pending()) timer_.Start(kMaintenancePeriod, [this] { MaintainPauses(); });
+  return entry.pause;
+}
+
+// A global read lock also conflicts with the resource, so this looks for the resource itself.
+bool ExpirationControl::IsPaused(locking::Resource resource) const {
+  ResourceSet resources;
+  resources.Add(resource, Mode::kRead);
+  return std::ranges::any_of(lock_service_->gate().registry().entries(), [&](const auto& entry) {
+    return entry.second.resources == resources;
+  });
+}
+
+void ExpirationControl::MaintainPauses() {
+  const MonotonicTime now = clock_->GetMonotonicTime();
+  for (auto& [resource, entry] : pauses_) {
+    if (entry.pause.use_count() > 1) entry.last_use_time = now;
+    entry.pause->ReacquireLostLock();
+  }
+  std::erase_if(pauses_, [now](const auto& item) {
+    return now - item.second.last_use_time >= kPauseRetention;
+  });
+  if (!pauses_.empty()) timer_.Start(kMaintenancePeriod, [this] { MaintainPauses(); });
+}
+
+}  // namespace twinleaf::aggregator
