@@ -1,8 +1,10 @@
 #ifndef TWINLEAF_ARCHIVE_ARCHIVE_FILES_H_
 #define TWINLEAF_ARCHIVE_ARCHIVE_FILES_H_
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -32,22 +34,37 @@ class ArchiveFiles {
   Status Initialize(uint64_t cluster_id) const;
   // Fails unless this node sees that mark, and so shares its storage with the node that made it.
   Status CheckOwner(uint64_t cluster_id) const;
-  // Reads the last object of each stream.
-  StatusOr<Inventory> ReadInventory() const;
-  // Deletes the unpinned objects and recovery points below `expiry_timestamp`, also those of other
-  // activations.
-  Status DeleteExpiredObjects(uint64_t expiry_timestamp, WallTime now) const;
+  // Reads the last object of each stream, and counts the streams in `progress` unless it is null.
+  StatusOr<Inventory> ReadInventory(std::atomic<size_t>* progress = nullptr) const;
+  // The same for only `streams` and those that the hints of `partitions` name, so its duration does
+  // not depend on the size of the archive. The result can lack runs.
+  StatusOr<Inventory> ReadHintedInventory(std::span<const PartitionId> partitions,
+                                          std::vector<std::string> streams = {}) const;
+  // Deletes the objects and recovery points below `expiry_timestamp`, also those of other
+  // activations. It keeps those that a pin needs at `now`, and the log above `replay_start`.
+  Status DeleteExpiredObjects(uint64_t cluster_id, uint64_t expiry_timestamp, uint64_t replay_start,
+                              WallTime now) const;
   // Pins the files from `timestamp` on, until `end_time`.
   Status WritePin(uint64_t timestamp, WallTime end_time) const;
 
   // These block, so they belong in a task of the location.
 
-  Status WriteObject(std::string_view stream, uint64_t timestamp, std::string_view object) const;
+  // Fails unless the object is stored beside the mark of `cluster_id`. The directory of a file
+  // system that is not mounted accepts files too.
+  Status WriteObject(uint64_t cluster_id, std::string_view stream, uint64_t timestamp,
+                     std::string_view object) const;
   StatusOr<LogObject> ReadObject(io::Disk& disk, std::string_view stream, uint64_t timestamp,
                                  std::optional<PartitionId> partition) const;
   // Returns the ascending timestamps of the objects from `first` to `last`, inclusive.
   StatusOr<std::vector<uint64_t>> ListObjects(std::string_view stream, uint64_t first,
                                               uint64_t last) const;
+  // Returns the timestamp of the first object that has not expired, or zero.
+  StatusOr<uint64_t> FindFirstObject(std::string_view stream) const;
+
+  // A hint says that a stream has records of a partition. Losing one costs only time.
+  Status WriteHint(PartitionId partition, std::string_view stream) const;
+  StatusOr<std::vector<std::string>> ListHints(PartitionId partition) const;
+  void DeleteHint(PartitionId partition, std::string_view stream) const;
 
   Status WriteRecoveryPoint(const RecoveryPoint& point) const;
   StatusOr<RecoveryPoint> ReadRecoveryPoint(io::Disk& disk, uint64_t timestamp) const;
@@ -58,14 +75,23 @@ class ArchiveFiles {
   ArchiveFiles(Location location, uint64_t archive_id)
       : location_(std::move(location)), archive_id_(archive_id) {}
 
-  StatusOr<std::vector<std::string>> ListStreams(std::string_view prefix) const;
+  // Returns whether `name` is that of a stream of this activation.
+  bool IsOwnStream(std::string_view name) const;
+  // Of all activations.
+  StatusOr<std::vector<std::string>> ListStreams() const;
+  StatusOr<Inventory> ReadStreams(std::span<const std::string> streams,
+                                  std::atomic<size_t>* progress) const;
+  Status ReadOwnerMark(uint64_t cluster_id) const;
+  Status DeleteObjects(io::Disk& disk, const std::string& stream, uint64_t end_timestamp) const;
   // Deletes the pins that have ended, and returns the lowest timestamp of the others.
   StatusOr<uint64_t> FindPinnedTimestamp(io::Disk& disk, WallTime now) const;
   // Returns the entries of a directory whose names are numbers.
   StatusOr<std::vector<uint64_t>> ListNumbers(std::string_view directory) const;
-  // Returns the first or the last object's timestamp, or zero if `periods` have no object.
-  StatusOr<uint64_t> FindOutermostObject(std::string_view stream, std::vector<uint64_t> periods,
-                                         bool is_last) const;
+  // These return the timestamp of an object in the ascending `periods`, or zero if there is none.
+  StatusOr<uint64_t> FindFirstObject(std::string_view stream,
+                                     std::span<const uint64_t> periods) const;
+  StatusOr<uint64_t> FindLastObject(std::string_view stream, std::span<const uint64_t> periods,
+                                    uint64_t max_timestamp = UINT64_MAX) const;
   StatusOr<std::vector<Run>> ReadRuns(io::Disk& disk, const std::string& stream) const;
 
   Location location_;

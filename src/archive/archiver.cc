@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "archive/base_copier.h"
+#include "archive/base_copy.h"
 #include "archive/settings.h"
 #include "base/errors.h"
 
@@ -39,29 +41,32 @@ bool Archiver::IsEnabled() const {
 
 Status Archiver::ReplayPartition(replication::ArchiveReplay& replay) {
   TL_ASSIGN_OR_RETURN(const ArchiveFiles files, LocateFiles());
-  TL_RETURN_IF_ERROR(files.CheckOwner(resources_.control->GetMap()->state().cluster_id()));
+  const uint64_t cluster_id = resources_.control->GetMap()->state().cluster_id();
+  TL_RETURN_IF_ERROR(files.CheckOwner(cluster_id));
   while (replay_count_ == kMaxReplayCount) io::SleepFiber(kReplayPollInterval);
   ++replay_count_;
   Status status = ReplayArchivedPartition(files, replay);
   --replay_count_;
   copy_check_times_.erase(replay.partition());
-  return status;
+  // Storage that is not mounted looks like an archive without further records.
+  return status.ok() ? files.CheckOwner(cluster_id) : status;
 }
 
 void Archiver::HandleMapChanged() {
-  const uint64_t previous_id = settings_.id();
-  settings_ = ReadSettings(resources_.control->GetMap()->state().catalog());
+  const Settings previous =
+      std::exchange(settings_, ReadSettings(resources_.control->GetMap()->state().catalog()));
   if (settings_.location().empty()) {
     writer_.reset();
     tick_timer_.Cancel();
     resources_.statistics->lag_microseconds = resources_.statistics->gap_count = 0;
     return;
   }
-  if (writer_ == nullptr || settings_.id() != previous_id) {
+  if (writer_ == nullptr || settings_.id() != previous.id()) {
     writer_ = std::make_shared<StreamWriter>(resources_, settings_.start_wall_time());
     copy_check_times_.clear();
     tick_timer_.StartPeriodic(kTickPeriod, [this] { HandleTick(); });
   }
+  if (settings_.expiry_seconds() != previous.expiry_seconds()) AdvanceCopyCheck();
   writer_->UpdatePartitions();
 }
 
@@ -78,6 +83,7 @@ void Archiver::HandleTick() {
                   : spdlog::warn("cannot write the log archive: {}", GetMessage(status));
     });
   }
+  if (writer_->TakeGap()) AdvanceCopyCheck();
   if (copy_fibers_.size() == 0 && !has_failed_) copy_fibers_.Start([this] { CheckBaseCopies(); });
   if (!writer_->IsPrimary(0)) {
     resources_.statistics->gap_count = 0;
@@ -98,7 +104,12 @@ void Archiver::HandleTick() {
 Status Archiver::ArchiveNewRecords() {
   TL_ASSIGN_OR_RETURN(const ArchiveFiles files, LocateFiles());
   const std::shared_ptr<StreamWriter> writer = writer_;
-  return writer->ArchiveNewRecords(files, GetExpiryTimestamp(settings_, GetWallTime()));
+  return writer->ArchiveNewRecords(files);
+}
+
+void Archiver::AdvanceCopyCheck() {
+  const MonotonicTime now = resources_.environment.clock->GetMonotonicTime();
+  for (auto& [id, time] : copy_check_times_) time = std::min(time, now + kFirstCopyCheckDelay);
 }
 
 void Archiver::CheckBaseCopies() {
@@ -118,9 +129,9 @@ void Archiver::CheckBaseCopies() {
   const Duration max_age = GetMaxCopyAge(settings_);
   for (auto& [id, time] : copy_check_times_) time = now + std::min(kCopyCheckPeriod, max_age);
   const StatusOr<ArchiveFiles> files = LocateFiles();
-  const Status status = files.ok()
-                            ? RenewBaseCopies(resources_, *files, max_age, partitions, is_primary)
-                            : files.status();
+  const Status status = files.ok() ? RenewBaseCopies(resources_, *files, writer_->stream_id(),
+                                                     max_age, partitions, is_primary)
+                                   : files.status();
   if (status.ok()) return;
   copy_check_times_.clear();
   if (HasErrorCode(status, errors::kRetryable)) return;
@@ -132,8 +143,14 @@ Status Archiver::MaintainArchive() {
   TL_ASSIGN_OR_RETURN(const ArchiveFiles files, LocateFiles());
   const topology::ClusterMapPointer map = resources_.control->GetMap();
   TL_RETURN_IF_ERROR(files.CheckOwner(map->state().cluster_id()));
-  const WallTime now = GetWallTime();
-  TL_RETURN_IF_ERROR(files.DeleteExpiredObjects(GetExpiryTimestamp(settings_, now), now));
+  if (const std::optional<WallTime> now = resources_.control->GetConfirmedWallTime()) {
+    TL_ASSIGN_OR_RETURN(const auto copies, ListBaseCopies(files.location()));
+    uint64_t replay_start = UINT64_MAX;
+    for (const auto& [id, copy] : copies)
+      replay_start = std::min(replay_start, GetReplayStart(copy));
+    TL_RETURN_IF_ERROR(files.DeleteExpiredObjects(
+        map->state().cluster_id(), GetExpiryTimestamp(settings_, *now), replay_start, *now));
+  }
   TL_ASSIGN_OR_RETURN(const Inventory inventory, files.ReadInventory());
   std::vector<TimestampRange> ranges = inventory.ListCompleteRanges(map->partition_count());
   std::erase_if(ranges, [&](const TimestampRange& range) {

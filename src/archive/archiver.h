@@ -25,6 +25,8 @@ class Archiver final : public replication::LogArchive {
   void HandleMapChanged();
   void HandleTick();
   Status ArchiveNewRecords();
+  // Makes the next check of the base copies due within seconds.
+  void AdvanceCopyCheck();
   void CheckBaseCopies();
   Status MaintainArchive();
   StatusOr<ArchiveFiles> LocateFiles() const;

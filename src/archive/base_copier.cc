@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <string>
+#include <vector>
 
 #include "archive/base_copy.h"
 #include "archive/range_reader.h"
@@ -21,36 +23,83 @@ bool HasPartialRow(const storage::Metadata& metadata) {
   return !storage::ListMetadata(metadata, prefix.view()).empty();
 }
 
+// Returns those of `partitions` whose latest base copy is missing, too old or followed by a gap.
+StatusOr<std::vector<PartitionId>> ListOutdatedPartitions(const ShardResources& resources,
+                                                          const ArchiveFiles& files,
+                                                          const std::string& stream,
+                                                          Duration max_age,
+                                                          std::span<const PartitionId> partitions) {
+  TL_ASSIGN_OR_RETURN(const auto copies, ListBaseCopies(files.location()));
+  const WallTime now = resources.control->GetConfirmedWallTime().value_or(
+      resources.environment.clock->GetWallTime());
+  std::vector<PartitionId> outdated_ids;
+  std::vector<PartitionId> unverified_ids;
+  for (const PartitionId id : partitions) {
+    const auto latest = copies.find(id);
+    const bool is_recent =
+        latest != copies.end() &&
+        latest->second.timeline == resources.control->GetMap()->GetPartition(id).loss_epoch() &&
+        latest->second.wall_time + CountMicroseconds(max_age) > CountMicroseconds(now);
+    (is_recent ? unverified_ids : outdated_ids).push_back(id);
+  }
+  // The hinted streams usually suffice to show that there is no gap.
+  for (const bool uses_hints : {true, false}) {
+    if (unverified_ids.empty()) break;
+    TL_ASSIGN_OR_RETURN(
+        const Inventory inventory,
+        uses_hints ? files.ReadHintedInventory(unverified_ids, {stream}) : files.ReadInventory());
+    std::erase_if(unverified_ids, [&](PartitionId id) {
+      return !inventory.GetRanges(id).empty() &&
+             FindContinuation(inventory, copies.at(id)) == &inventory.GetRanges(id).back();
+    });
+  }
+  outdated_ids.insert(outdated_ids.end(), unverified_ids.begin(), unverified_ids.end());
+  return outdated_ids;
+}
+
+Status RenewBaseCopy(const ShardResources& resources, const ArchiveFiles& files,
+                     const std::string& stream, PartitionId id,
+                     absl::FunctionRef<bool(PartitionId)> is_primary) {
+  std::vector<std::string> earlier_streams;
+  TL_RETURN_IF_ERROR(files.location().RunOnWorker([&](io::Disk&) -> Status {
+    TL_ASSIGN_OR_RETURN(earlier_streams, files.ListHints(id));
+    return OkStatus();
+  }));
+  std::erase(earlier_streams, stream);
+  if (!is_primary(id)) return OkStatus();
+  const BaseCopy copy{id, resources.control->GetMap()->GetPartition(id).loss_epoch(),
+                      resources.log->GetCommittedPosition(id),
+                      CountMicroseconds(resources.environment.clock->GetWallTime())};
+  if (!resources.log->HasLease(id) || copy.position.epoch < copy.timeline ||
+      HasPartialRow(resources.store->GetMetadata(id))) {
+    return MakeError(errors::kRetryable, "partition {} cannot be copied now", id);
+  }
+  TL_RETURN_IF_ERROR(WriteBaseCopy(files.location(), copy, *resources.store, [&](size_t size) {
+    io::SleepFiber(std::chrono::microseconds(size / kMaxBytesPerMicrosecond));
+    return is_primary(id) ? OkStatus()
+                          : MakeError(errors::kRetryable, "partition {} has moved", id);
+  }));
+  // The copy can have gone to the mount point of storage that is not mounted.
+  TL_RETURN_IF_ERROR(files.CheckOwner(resources.control->GetMap()->state().cluster_id()));
+  return files.location().RunOnWorker([&](io::Disk&) {
+    for (const std::string& name : earlier_streams) files.DeleteHint(id, name);
+    return OkStatus();
+  });
+}
+
 }  // namespace
 
-Status RenewBaseCopies(const ShardResources& resources, const ArchiveFiles& files, Duration max_age,
+Status RenewBaseCopies(const ShardResources& resources, const ArchiveFiles& files,
+                       uint64_t stream_id, Duration max_age,
                        std::span<const PartitionId> partitions,
                        absl::FunctionRef<bool(PartitionId)> is_primary) {
   TL_RETURN_IF_ERROR(files.CheckOwner(resources.control->GetMap()->state().cluster_id()));
-  TL_ASSIGN_OR_RETURN(const auto copies, ListBaseCopies(files.location()));
-  TL_ASSIGN_OR_RETURN(const Inventory inventory, files.ReadInventory());
+  const std::string stream = files.MakeStreamName(stream_id);
+  TL_ASSIGN_OR_RETURN(const std::vector<PartitionId> outdated_ids,
+                      ListOutdatedPartitions(resources, files, stream, max_age, partitions));
   Status status;
-  for (const PartitionId id : partitions) {
-    const BaseCopy copy{id, resources.control->GetMap()->GetPartition(id).loss_epoch(),
-                        resources.log->GetCommittedPosition(id),
-                        CountMicroseconds(resources.environment.clock->GetWallTime())};
-    const auto latest = copies.find(id);
-    const bool is_current =
-        latest != copies.end() && latest->second.timeline == copy.timeline &&
-        latest->second.wall_time + CountMicroseconds(max_age) > copy.wall_time &&
-        !inventory.GetRanges(id).empty() &&
-        FindContinuation(inventory, latest->second) == &inventory.GetRanges(id).back();
-    if (is_current || !is_primary(id)) continue;
-    if (!resources.log->HasLease(id) || copy.position.epoch < copy.timeline ||
-        HasPartialRow(resources.store->GetMetadata(id))) {
-      status.Update(MakeError(errors::kRetryable, "partition {} cannot be copied now", id));
-      continue;
-    }
-    status.Update(WriteBaseCopy(files.location(), copy, *resources.store, [&](size_t size) {
-      io::SleepFiber(std::chrono::microseconds(size / kMaxBytesPerMicrosecond));
-      return is_primary(id) ? OkStatus()
-                            : MakeError(errors::kRetryable, "partition {} has moved", id);
-    }));
+  for (const PartitionId id : outdated_ids) {
+    status.Update(RenewBaseCopy(resources, files, stream, id, is_primary));
   }
   return status;
 }

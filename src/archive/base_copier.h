@@ -13,7 +13,9 @@ namespace twinleaf::archive {
 
 // Writes a base copy of each of `partitions` whose latest one is missing, older than `max_age`, or
 // followed by a gap. It skips or abandons a partition once `is_primary` is false for it.
-Status RenewBaseCopies(const ShardResources& resources, const ArchiveFiles& files, Duration max_age,
+// `stream_id` is that of the thread's StreamWriter.
+Status RenewBaseCopies(const ShardResources& resources, const ArchiveFiles& files,
+                       uint64_t stream_id, Duration max_age,
                        std::span<const PartitionId> partitions,
                        absl::FunctionRef<bool(PartitionId)> is_primary);
 

@@ -45,11 +45,10 @@ class Location {
   // The same in two steps, between which the caller appends the contents.
   StatusOr<std::unique_ptr<io::File>> CreatePartialFile(std::string_view relative_path) const;
   Status PublishFile(std::string_view relative_path, io::File& file) const;
+  io::Disk& GetDisk() const { return is_s3() ? *s3_disk_ : *environment_.disk; }
 
  private:
   Location() = default;
-
-  io::Disk& GetDisk() const { return is_s3() ? *s3_disk_ : *environment_.disk; }
 
   io::Environment environment_;
   std::shared_ptr<io::Disk> s3_disk_;

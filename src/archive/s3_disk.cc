@@ -121,7 +121,13 @@ class S3Upload final : public S3File {
     if (!buffer_.empty()) TL_RETURN_IF_ERROR(UploadPart());
     const std::string body =
         fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_elements_);
-    return client_.Send({"POST", path_, {{"uploadId", upload_id_}}, body}).status();
+    const S3Request request{"POST", path_, {{"uploadId", upload_id_}}, body};
+    TL_ASSIGN_OR_RETURN(const S3Response response, client_.Send(request));
+    // S3 sends the status 200 before it knows the outcome.
+    pugi::xml_document document;
+    document.load_buffer(response.body.data(), response.body.size());
+    if (!document.child("CompleteMultipartUploadResult").empty()) return OkStatus();
+    return MakeError(errors::kIo, "s3://{} got no CompleteMultipartUploadResult", path_);
   }
 
   StatusOr<uint64_t> GetSize() override {

@@ -1,9 +1,12 @@
 #include "archive/stream_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "archive/settings.h"
+#include "base/cluster_version.h"
 #include "topology/change_log_state.h"
 #include "topology/partition_rules.h"
 
@@ -12,6 +15,8 @@ namespace {
 
 // Before compression. A single record can exceed it.
 constexpr size_t kObjectSize = size_t{8} << 20;
+// One of this many objects omits the runs whose objects have been deleted.
+constexpr uint64_t kObjectsPerRunCleanup = 600;
 
 }  // namespace
 
@@ -37,8 +42,8 @@ void StreamWriter::UpdatePartitions() {
   }
 }
 
-Status StreamWriter::ArchiveNewRecords(const ArchiveFiles& files, uint64_t expiry_timestamp) {
-  TL_RETURN_IF_ERROR(WriteObject(files, expiry_timestamp));
+Status StreamWriter::ArchiveNewRecords(const ArchiveFiles& files) {
+  TL_RETURN_IF_ERROR(WriteObject(files));
   TL_RETURN_IF_ERROR(ResumePartitions(files));
   if (partitions_.empty()) return OkStatus();
   std::vector<PartitionId> ended_partitions;
@@ -48,14 +53,14 @@ Status StreamWriter::ArchiveNewRecords(const ArchiveFiles& files, uint64_t expir
   resources_.log->ExtendReader(*reader_, read_partitions_);
   while (reader_->ReadNextRecords([this](const auto& record) { AddRecord(record); })) {
     if (encoder_.buffered_size() >= kObjectSize) {
-      TL_RETURN_IF_ERROR(WriteObject(files, expiry_timestamp));
+      TL_RETURN_IF_ERROR(WriteObject(files));
     }
   }
-  TL_RETURN_IF_ERROR(WriteObject(files, expiry_timestamp));
+  TL_RETURN_IF_ERROR(WriteObject(files));
   std::erase_if(partitions_, [&](const auto& entry) {
     return !entry.second.is_primary && std::ranges::binary_search(ended_partitions, entry.first);
   });
-  return OkStatus();
+  return WriteHints(files);
 }
 
 uint64_t StreamWriter::GetArchivedTimestamp() const {
@@ -67,28 +72,50 @@ uint64_t StreamWriter::GetArchivedTimestamp() const {
 }
 
 Status StreamWriter::ResumePartitions(const ArchiveFiles& files) {
-  if (std::ranges::all_of(partitions_, [](const auto& entry) { return entry.second.is_resumed; })) {
-    return OkStatus();
-  }
-  TL_RETURN_IF_ERROR(files.CheckOwner(resources_.control->GetMap()->state().cluster_id()));
-  TL_ASSIGN_OR_RETURN(const Inventory inventory, files.ReadInventory());
-  uint64_t start_wall_time = UINT64_MAX;
-  read_partitions_.clear();
-  for (auto& [id, progress] : partitions_) {
-    const std::span<const LogRange> ranges = inventory.GetRanges(id);
-    if (!std::exchange(progress.is_resumed, true) && !ranges.empty()) {
-      const LogRange& range = ranges.back();
+  while (true) {
+    std::vector<PartitionId> new_partitions;
+    for (const auto& [id, progress] : partitions_) {
+      if (!progress.is_resumed) new_partitions.push_back(id);
+    }
+    if (new_partitions.empty()) return OkStatus();
+    TL_ASSIGN_OR_RETURN(const Inventory inventory, ReadInventory(files, new_partitions));
+    for (auto& [id, progress] : partitions_) {
+      if (!std::ranges::binary_search(new_partitions, id)) continue;
+      progress.is_resumed = true;
+      if (inventory.GetRanges(id).empty()) continue;
+      const LogRange& range = inventory.GetRanges(id).back();
       if (range.timeline == progress.timeline) progress.read_lsn = range.last_lsn;
       progress.closed_timestamp = std::max(start_wall_time_, range.closed_timestamp);
       progress.closed_wall_time = std::max(start_wall_time_, range.closed_wall_time);
     }
-    start_wall_time = std::min(start_wall_time, progress.closed_wall_time);
+    OpenReader();
+  }
+}
+
+// An end that is too early only makes the stream repeat records.
+StatusOr<Inventory> StreamWriter::ReadInventory(const ArchiveFiles& files,
+                                                std::span<const PartitionId> partitions) const {
+  TL_RETURN_IF_ERROR(files.CheckOwner(resources_.control->GetMap()->state().cluster_id()));
+  TL_ASSIGN_OR_RETURN(Inventory inventory, files.ReadHintedInventory(partitions));
+  const auto is_unknown = [&](PartitionId id) { return inventory.GetRanges(id).empty(); };
+  if (std::ranges::any_of(partitions, is_unknown)) return files.ReadInventory();
+  return inventory;
+}
+
+void StreamWriter::OpenReader() {
+  const uint64_t max_wall_time =
+      CountMicroseconds(resources_.environment.clock->GetWallTime() + kMaxClockSkew);
+  uint64_t start_wall_time = max_wall_time;
+  read_partitions_.clear();
+  for (const auto& [id, progress] : partitions_) {
+    // A time in the future is that of a wrong clock, and says nothing about this leaf's log.
+    const uint64_t time = progress.closed_wall_time;
+    start_wall_time = std::min(start_wall_time, time > max_wall_time ? 0 : time);
     read_partitions_.push_back(id);
   }
-  if (read_partitions_.empty()) return OkStatus();
+  if (read_partitions_.empty()) return;
   reader_ = resources_.log->CreateHistoryReader(
       read_partitions_, WallTime(std::chrono::microseconds(start_wall_time)) - kMaxClockSkew);
-  return OkStatus();
 }
 
 void StreamWriter::AddRecord(const storage::CommittedRecord& record) {
@@ -99,22 +126,33 @@ void StreamWriter::AddRecord(const storage::CommittedRecord& record) {
       record.position.epoch < progress.timeline) {
     return;
   }
+  if (record.position.lsn > progress.read_lsn + 1) {
+    has_unwritten_gap_ = true;
+    if (progress.read_lsn != 0) {
+      spdlog::warn("partition {}: LSNs {} to {} are not archived, and this leaf's log lacks them",
+                   record.partition, progress.read_lsn + 1, record.position.lsn - 1);
+    }
+  }
   progress.read_lsn = record.position.lsn;
   encoder_.AddRecord(record.partition, progress.timeline, record.position, record.batch);
 }
 
-Status StreamWriter::WriteObject(const ArchiveFiles& files, uint64_t expiry_timestamp) {
+Status StreamWriter::WriteObject(const ArchiveFiles& files) {
   if (unwritten_object_.empty() && encoder_.buffered_size() == 0) return OkStatus();
   const uint64_t now = CountMicroseconds(resources_.environment.clock->GetWallTime());
-  const topology::ChangeLogState state =
-      topology::ReadChangeLogState(resources_.control->GetMap()->state().catalog());
+  const topology::ClusterMapPointer map = resources_.control->GetMap();
+  const topology::ChangeLogState state = topology::ReadChangeLogState(map->state().catalog());
+  const std::string stream = files.MakeStreamName(stream_id_);
   TL_RETURN_IF_ERROR(files.location().RunOnWorker([&](io::Disk&) {
     if (unwritten_object_.empty()) {
-      unwritten_object_ = encoder_.FinishObject(now, expiry_timestamp, state.last_schema_change());
+      const bool cleans_runs = ++object_count_ % kObjectsPerRunCleanup == 0;
+      const uint64_t first_timestamp = cleans_runs ? files.FindFirstObject(stream).value_or(0) : 0;
+      unwritten_object_ = encoder_.FinishObject(now, first_timestamp, state.last_schema_change());
     }
-    return files.WriteObject(files.MakeStreamName(stream_id_), encoder_.index().timestamp(),
+    return files.WriteObject(map->state().cluster_id(), stream, encoder_.index().timestamp(),
                              unwritten_object_);
   }));
+  has_stored_gap_ |= std::exchange(has_unwritten_gap_, false);
   resources_.statistics->written_byte_count += std::exchange(unwritten_object_, {}).size();
   for (const Run& run : encoder_.index().runs()) {
     const auto entry = partitions_.find(run.partition());
@@ -125,6 +163,21 @@ Status StreamWriter::WriteObject(const ArchiveFiles& files, uint64_t expiry_time
     entry->second.closed_timestamp = run.closed_timestamp();
     entry->second.closed_wall_time = run.closed_wall_time();
   }
+  return OkStatus();
+}
+
+Status StreamWriter::WriteHints(const ArchiveFiles& files) {
+  if (resources_.control->GetMap()->state().cluster_version() < cluster_version::kSafetyFixes) {
+    return OkStatus();
+  }
+  std::vector<PartitionId> ids;
+  for (const auto& [id, progress] : partitions_) {
+    if (progress.is_resumed && !progress.has_hint) ids.push_back(id);
+  }
+  TL_RETURN_IF_ERROR(files.location().RunOnWorkers(ids.size(), [&](io::Disk&, size_t i) {
+    return files.WriteHint(ids[i], files.MakeStreamName(stream_id_));
+  }));
+  for (auto& [id, progress] : partitions_) progress.has_hint |= std::ranges::binary_search(ids, id);
   return OkStatus();
 }
 

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "archive/archive_files.h"
@@ -40,8 +42,12 @@ class StreamWriter {
   void UpdatePartitions();
 
   // Archives all that has committed so far. After an error, the next call continues. Needs a fiber.
-  Status ArchiveNewRecords(const ArchiveFiles& files, uint64_t expiry_timestamp);
+  Status ArchiveNewRecords(const ArchiveFiles& files);
 
+  // Returns whether it has stored records after a gap since the last call.
+  bool TakeGap() { return std::exchange(has_stored_gap_, false); }
+
+  uint64_t stream_id() const { return stream_id_; }
   bool IsPrimary(PartitionId id) const {
     return partitions_.contains(id) && partitions_.at(id).is_primary;
   }
@@ -54,6 +60,7 @@ class StreamWriter {
     // A former primary archives the rest of its records, which its successor may lack.
     bool is_primary = true;
     bool is_resumed = false;
+    bool has_hint = false;
     Lsn read_lsn = 0;
     uint64_t closed_timestamp = 0;
     uint64_t closed_wall_time = 0;
@@ -61,8 +68,13 @@ class StreamWriter {
 
   // Finds where each new partition ends in the archive, and opens a reader from there.
   Status ResumePartitions(const ArchiveFiles& files);
+  // Returns an inventory with the last records of `partitions`, or with earlier ones.
+  StatusOr<Inventory> ReadInventory(const ArchiveFiles& files,
+                                    std::span<const PartitionId> partitions) const;
+  void OpenReader();
   void AddRecord(const storage::CommittedRecord& record);
-  Status WriteObject(const ArchiveFiles& files, uint64_t expiry_timestamp);
+  Status WriteObject(const ArchiveFiles& files);
+  Status WriteHints(const ArchiveFiles& files);
 
   const ShardResources& resources_;
   const uint64_t start_wall_time_;
@@ -72,6 +84,9 @@ class StreamWriter {
   std::vector<PartitionId> read_partitions_;
   StreamEncoder encoder_;
   std::string unwritten_object_;
+  uint64_t object_count_ = 0;
+  bool has_unwritten_gap_ = false;
+  bool has_stored_gap_ = false;
 };
 
 }  // namespace twinleaf::archive

@@ -44,10 +44,15 @@ class IndexWriter final : public FileVisitor {
     const MonotonicTime now = context_.GetTime();
     const Duration period = callbacks_.get_retention_period();
     if (now - last_purge_time_ < std::min(period, kMaxPurgePeriod)) return OkStatus();
+    const std::optional<WallTime> wall_time =
+        context_.resources.control_client->GetConfirmedWallTime();
+    if (!wall_time) return OkStatus();
     last_purge_time_ = now;
+    // Commit timestamps follow the clock that is furthest ahead.
+    const auto timestamp =
+        std::min<Timestamp>(point.timestamp, wall_time->time_since_epoch() / 1us);
     // The next purge makes up for a failed one.
-    PurgeFiles(context_, stream_,
-               point.timestamp - std::min<Timestamp>(point.timestamp, period / 1us))
+    PurgeFiles(context_, stream_, timestamp - std::min<Timestamp>(timestamp, period / 1us))
         .IgnoreError();
     return OkStatus();
   }

@@ -14,6 +14,22 @@
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
+namespace {
+
+// An archiver with healthy storage reads each record within this time.
+constexpr Duration kMaxArchiveDelay = std::chrono::seconds(3);
+
+// Returns the size of the segments that were written in the last kMaxArchiveDelay.
+uint64_t SumRecentSegmentSizes(const storage::LogWriter& log, WallTime now) {
+  uint64_t size = 0;
+  for (const storage::SegmentInfo& segment : log.segments()) {
+    const WallTime end_time = segment.end_time == WallTime::max() ? now : segment.end_time;
+    if (std::chrono::abs(now - end_time) <= kMaxArchiveDelay) size += segment.file_size;
+  }
+  return size;
+}
+
+}  // namespace
 
 StatusOr<std::unique_ptr<ReplicatedLog>> OpenReplicatedLog(
     const io::Environment& environment, rpc::Transport* transport, topology::ControlClient* control,
@@ -526,9 +542,17 @@ void ShardReplicator::ApplyRetentionPolicy() {
   constexpr uint64_t kSpareSizeDivisor = 8;
   const uint64_t free_size = context_.store->GetFreeDiskSize();
   const uint64_t spare_size = free_size - std::min(free_size, kMinFreeSize);
-  log_writer_->ApplyRetentionPolicy(
-      {context_.options.log_retention_period,
-       std::min(context_.options.log_retention_size, spare_size / kSpareSizeDivisor)});
+  const WallTime now = context_.environment.clock->GetWallTime();
+  storage::RetentionPolicy policy{context_.options.log_retention_period,
+                                  context_.options.log_retention_size};
+  if (archive_ != nullptr && archive_->IsEnabled()) {
+    policy.period = std::max(policy.period, kMaxArchiveDelay);
+    policy.max_size = std::max(policy.max_size, SumRecentSegmentSizes(*log_writer_, now));
+  }
+  // The log measures the period on the local clock, which can be ahead.
+  policy.period += now - context_.control->GetConfirmedWallTime().value_or(WallTime());
+  policy.max_size = std::min(policy.max_size, spare_size / kSpareSizeDivisor);
+  log_writer_->ApplyRetentionPolicy(policy);
 }
 
 std::vector<ReplicaStream*> ShardReplicator::ListReadingStreams() const {

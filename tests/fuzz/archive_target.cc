@@ -18,12 +18,15 @@ namespace {
 
 using archive::ArchiveFiles;
 
+constexpr uint64_t kClusterId = 1;
 constexpr uint64_t kTimestamp = 100;
 
 void WriteFiles(const ArchiveFiles& files, std::string_view contents) {
+  TL_CHECK(files.Initialize(kClusterId).ok());
   const Status status = files.location().RunOnWorker([&](io::Disk&) -> Status {
-    TL_RETURN_IF_ERROR(files.WriteObject(files.MakeStreamName(1), kTimestamp, contents));
-    TL_RETURN_IF_ERROR(files.WriteObject("points", kTimestamp, contents));
+    TL_RETURN_IF_ERROR(
+        files.WriteObject(kClusterId, files.MakeStreamName(1), kTimestamp, contents));
+    TL_RETURN_IF_ERROR(files.WriteObject(kClusterId, "points", kTimestamp, contents));
     return files.location().WriteFile("copy-0-0-0-0-0", contents);
   });
   TL_CHECK(status.ok());

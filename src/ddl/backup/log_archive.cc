@@ -1,5 +1,6 @@
 #include "ddl/backup/log_archive.h"
 
+#include <atomic>
 #include <chrono>
 
 #include "base/errors.h"
@@ -16,15 +17,20 @@ StatusOr<archive::Inventory> WaitForInventory(
   const io::Clock& clock = *resources.environment.clock;
   const MonotonicTime deadline = clock.GetMonotonicTime() + kTimeout;
   while (true) {
-    const MonotonicTime read_deadline = clock.GetMonotonicTime() + kTimeout;
+    const MonotonicTime start_time = clock.GetMonotonicTime();
+    MonotonicTime progress_time = start_time;
+    const auto progress = std::make_shared<std::atomic<size_t>>(0);
     const auto check_read = [&] {
-      if (clock.GetMonotonicTime() <= read_deadline) return check_interrupt();
+      const MonotonicTime now = clock.GetMonotonicTime();
+      if (progress->exchange(0) != 0) progress_time = now;
+      if (now <= progress_time + kTimeout) return check_interrupt();
       return MakeError(errors::kIo, "Log archive '{}' does not answer", files.location().name());
     };
-    TL_ASSIGN_OR_RETURN(archive::Inventory inventory, AccessStorage(resources, check_read, [files] {
-                          return files.ReadInventory();
+    TL_ASSIGN_OR_RETURN(archive::Inventory inventory,
+                        AccessStorage(resources, check_read, [files, progress] {
+                          return files.ReadInventory(progress.get());
                         }));
-    if (is_sufficient(inventory) || clock.GetMonotonicTime() > deadline) return inventory;
+    if (is_sufficient(inventory) || start_time > deadline) return inventory;
     TL_RETURN_IF_ERROR(check_interrupt());
     io::SleepFiber(std::chrono::milliseconds(250));
   }

@@ -43,7 +43,7 @@ auto AccessStorage(const Resources& resources, absl::FunctionRef<Status()> check
 }
 
 // Reads the inventory until `is_sufficient` accepts it, or for about twice the time of a failover,
-// and returns the last one.
+// and returns the last one. A read fails only if it makes no progress for that long.
 StatusOr<archive::Inventory> WaitForInventory(
     const Resources& resources, const archive::ArchiveFiles& files,
     absl::FunctionRef<Status()> check_interrupt,

@@ -14,6 +14,7 @@
 #include "ddl/backup/log_archive.h"
 #include "ddl/backup/restore_point.h"
 #include "ddl/backup/restore_report.h"
+#include "ddl/backup/schema_change_outcome.h"
 #include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
@@ -160,7 +161,9 @@ class Restorer {
     if (statement_.replays_log) {
       AdjustRestorePoint(reports, context_);
       const uint64_t timestamp = context_.until_timestamp();
-      TL_ASSIGN_OR_RETURN(source_, RebuildDefinitions(source_, manifest, timestamp, reports));
+      TL_ASSIGN_OR_RETURN(const topology::SchemaChangeAddress last_change,
+                          FindLastSchemaChange(job_, context_, manifest, reports));
+      TL_ASSIGN_OR_RETURN(source_, RebuildDefinitions(source_, manifest, last_change, reports));
       if (!statement_.until) {
         result_.notes.push_back(MakeError(errors::kInternal, "The restored state is that of {}",
                                           FormatTimestamp(timestamp, job_.session().time_zone)));

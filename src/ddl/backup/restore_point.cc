@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include "archive/settings.h"
@@ -52,27 +51,6 @@ LogEnd FindLogEnd(const archive::Inventory& inventory, const ArchivePosition& po
     ++id;
   }
   return end;
-}
-
-// Returns the last schema change up to `timestamp` that is known to have taken effect.
-topology::SchemaChangeAddress FindLastSchemaChange(std::span<const TaskReport> reports,
-                                                   uint64_t timestamp) {
-  std::set<std::string> effective_keys;
-  for (const TaskReport& report : reports) {
-    const auto& keys = report.log().effective_schema_change_keys();
-    effective_keys.insert(keys.begin(), keys.end());
-  }
-  topology::SchemaChangeAddress last;
-  for (const TaskReport& report : reports) {
-    for (const LogSummary::SchemaChangeAttempt& attempt : report.log().schema_change_attempts()) {
-      const topology::SchemaChangeAddress& address = attempt.change().address();
-      if (attempt.timestamp() <= timestamp && address.sequence_number() > last.sequence_number() &&
-          effective_keys.contains(topology::MakeSchemaChangeKey(address))) {
-        last = address;
-      }
-    }
-  }
-  return last;
 }
 
 SequenceValues CollectSequenceValues(const catalog::Database& backup,
@@ -177,7 +155,8 @@ void AdjustRestorePoint(std::span<const TaskReport> reports, TaskContext& contex
 }
 
 StatusOr<catalog::Database> RebuildDefinitions(const catalog::Database& database,
-                                               const Manifest& manifest, uint64_t until_timestamp,
+                                               const Manifest& manifest,
+                                               const topology::SchemaChangeAddress& last_change,
                                                std::span<const TaskReport> reports) {
   topology::CatalogState state;
   *state.mutable_entries() = manifest.catalog_entries();
@@ -189,8 +168,7 @@ StatusOr<catalog::Database> RebuildDefinitions(const catalog::Database& database
       attempts.push_back(attempt.change());
     }
   }
-  TL_RETURN_IF_ERROR(topology::ApplySchemaChanges(
-      attempts, FindLastSchemaChange(reports, until_timestamp), state));
+  TL_RETURN_IF_ERROR(topology::ApplySchemaChanges(attempts, last_change, state));
   TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog, catalog::Catalog::Decode(state));
   if (catalog->FindDatabase(database.name) == nullptr) {
     return MakeError(errors::kUnknownDatabase,

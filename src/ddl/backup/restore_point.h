@@ -27,10 +27,11 @@ Status LocateRestorePoint(const std::optional<std::string>& until, const OwnedJo
 // clocks. `reports` are those of the VERIFY tasks.
 void AdjustRestorePoint(std::span<const TaskReport> reports, TaskContext& context);
 
-// Returns the definitions that the backup's `database` had at `until_timestamp`. An unfinished
+// Returns the definitions that the backup's `database` had after `last_change`. An unfinished
 // schema change is omitted, or completed if it had become visible.
 StatusOr<catalog::Database> RebuildDefinitions(const catalog::Database& database,
-                                               const Manifest& manifest, uint64_t until_timestamp,
+                                               const Manifest& manifest,
+                                               const topology::SchemaChangeAddress& last_change,
                                                std::span<const TaskReport> reports);
 
 }  // namespace twinleaf::ddl

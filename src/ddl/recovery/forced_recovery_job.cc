@@ -30,8 +30,8 @@ constexpr size_t kConcurrentTableCount = 8;
 constexpr Duration kProgressPeriod = std::chrono::milliseconds(500);
 constexpr Duration kKeyChangeTimerPeriod = std::chrono::seconds(10);
 
-int64_t GetKeyChangePeriodIndex(const io::Clock& clock) {
-  return clock.GetWallTime().time_since_epoch() / (kKeyChangeRetention / 4);
+int64_t GetKeyChangePeriodIndex(WallTime time) {
+  return time.time_since_epoch() / (kKeyChangeRetention / 4);
 }
 
 catalog::Table CopyWithDisabledIndexes(catalog::Table table,
@@ -72,7 +72,7 @@ bool IsPublishingLoad(const Job& job, TableId id) {
 ForcedRecoveryJob::ForcedRecoveryJob(const Resources& resources, CatalogStore& store)
     : resources_(resources),
       store_(store),
-      key_change_period_index_(GetKeyChangePeriodIndex(*resources.environment.clock)),
+      key_change_period_index_(GetKeyChangePeriodIndex(resources.environment.clock->GetWallTime())),
       key_change_timer_(resources.environment.loop),
       fibers_(resources.environment.loop) {
   key_change_timer_.StartPeriodic(kKeyChangeTimerPeriod, [this] { ScheduleKeyChangeDeletion(); });
@@ -481,7 +481,9 @@ Status ForcedRecoveryJob::DeleteMoveRecords() {
 }
 
 void ForcedRecoveryJob::ScheduleKeyChangeDeletion() {
-  const int64_t index = GetKeyChangePeriodIndex(*resources_.environment.clock);
+  const std::optional<WallTime> now = resources_.control_client->GetConfirmedWallTime();
+  if (!now) return;
+  const int64_t index = GetKeyChangePeriodIndex(*now);
   if (std::exchange(key_change_period_index_, index) == index || !IsMaster()) return;
   next_key_change_partition_ = next_key_change_partition_.value_or(0);
   HandleMapChange();
@@ -494,12 +496,13 @@ bool ForcedRecoveryJob::CanDeleteKeyChangeRecords() const {
 Status ForcedRecoveryJob::DeleteKeyChangeRecords() {
   const PartitionId id = next_key_change_partition_.value_or(0);
   TL_RETURN_IF_ERROR(store_.Synchronize().status());
-  TL_RETURN_IF_ERROR(DeleteExpiredKeyChangeRecords(
-      *resources_.data_client, id, resources_.environment.clock->GetWallTime(), [this] {
-        return CanDeleteKeyChangeRecords()
-                   ? OkStatus()
-                   : MakeError(errors::kInterrupted, "The master or a leaf has failed");
-      }));
+  // ScheduleKeyChangeDeletion() has seen a confirmed time.
+  const WallTime now = resources_.control_client->GetConfirmedWallTime().value();
+  TL_RETURN_IF_ERROR(DeleteExpiredKeyChangeRecords(*resources_.data_client, id, now, [this] {
+    return CanDeleteKeyChangeRecords()
+               ? OkStatus()
+               : MakeError(errors::kInterrupted, "The master or a leaf has failed");
+  }));
   next_key_change_partition_ = id + 1;
   if (id + 1 == resources_.data_client->GetPartitionCount()) next_key_change_partition_.reset();
   return OkStatus();

@@ -82,11 +82,6 @@ Status RecoveryPointRecorder::RecordPoint() {
     point.set_activation_id(settings.id());
     for (const auto& partition : state.partitions()) point.add_timelines(partition.loss_epoch());
     TL_ASSIGN_OR_RETURN(const auto files, LocateSource(resources_, settings.location()));
-    // A new master may lack the storage that the other nodes share.
-    if (std::exchange(checked_activation_id_, 0) != settings.id()) {
-      TL_RETURN_IF_ERROR(files.CheckOwner(state.cluster_id()));
-    }
-    checked_activation_id_ = settings.id();
     return writer_.WritePoint(files, std::move(point), state.catalog(),
                               std::min(kMaxBaseAge, GetMaxCopyAge(settings)));
   }

@@ -1,8 +1,6 @@
 #ifndef TWINLEAF_DDL_STANDBY_RECOVERY_POINT_RECORDER_H_
 #define TWINLEAF_DDL_STANDBY_RECOVERY_POINT_RECORDER_H_
 
-#include <cstdint>
-
 #include "archive/recovery_point.h"
 #include "ddl/context.h"
 #include "io/fiber.h"
@@ -22,7 +20,6 @@ class RecoveryPointRecorder {
 
   const Resources& resources_;
   archive::RecoveryPointWriter writer_;
-  uint64_t checked_activation_id_ = 0;
   bool has_failed_ = false;
   io::Timer timer_{resources_.environment.loop};
   io::FiberGroup fibers_{resources_.environment.loop};

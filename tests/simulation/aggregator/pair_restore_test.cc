@@ -227,6 +227,65 @@ TEST_F(PairRestoreTest, IsRefusedWithoutABaseCopy) {
   EXPECT_THAT(Query(MakeForceStatement()), HasSubstr("no running leaf has a copy of partition"));
 }
 
+TEST_F(PairRestoreTest, LogAfterTheBaseCopiesDoesNotExpire) {
+  StartBank();
+  WaitForBaseCopies();
+  InsertTransfers(0);
+  cluster_->RunFor(30s);
+  bucket_->SetRequestHandler([](const std::string& path) {
+    return path.find("/copy-") == std::string::npos ? OkStatus() : MakeError(errors::kIo, "full");
+  });
+  Execute("SET GLOBAL log_archive_expire_seconds = 12");
+  InsertTransfers(100);
+  cluster_->RunFor(8s);
+  LosePair();
+  cluster_->RunFor(20s);
+  bucket_->SetRequestHandler(nullptr);
+  Execute(MakeForceStatement());
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM transfers"), "300");
+}
+
+TEST_F(PairRestoreTest, GapWithoutAFailedRequestRenewsTheBaseCopies) {
+  StartBank();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a TEXT)");
+  WaitForBaseCopies();
+  // Such a disk retains no log.
+  for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetNearlyFull(true);
+  cluster_->RunFor(200ms);
+  for (int id = 0; id < 600; ++id) {
+    Execute(fmt::format("REPLACE INTO t VALUES ({}, REPEAT({}, 10000))", id % 32, id));
+  }
+  for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetNearlyFull(false);
+  cluster_->RunFor(10s);
+  ASSERT_THAT(Query("SHOW LOG ARCHIVE"), HasSubstr(";"));
+  InsertTransfers(0);
+  cluster_->RunFor(2s);
+  LosePair();
+  Execute(MakeForceStatement());
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM transfers"), "200");
+}
+
+TEST_F(PairRestoreTest, NewPrimaryArchivesWithoutReadingEarlierStreams) {
+  StartBank();
+  WaitForBaseCopies();
+  const std::string object_path = ListArchiveFiles("/log-").front();
+  const std::string stream_path =
+      object_path.substr(0, object_path.rfind('-')) + "-0000000000000001";
+  ASSERT_EQ(bucket_->CreateDirectories(stream_path), OkStatus());
+  bucket_->SetRequestHandler([=](const std::string& path) {
+    return path == stream_path ? MakeError(errors::kIo, "timeout") : OkStatus();
+  });
+  first_leaf_->Kill();
+  cluster_->RunFor(5s);
+  InsertTransfers(0);
+  cluster_->RunFor(2s);
+  second_leaf_->Kill();
+  cluster_->RunFor(3s);
+  bucket_->SetRequestHandler(nullptr);
+  Execute(MakeForceStatement());
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM transfers"), "200");
+}
+
 TEST_F(PairRestoreTest, KeyChangeInTheLastSecondLosesNoEarlierRow) {
   StartBank();
   WaitForBaseCopies();

@@ -1,6 +1,8 @@
 // RESTORE ... UNTIL gives a consistent state at every archived moment, and refuses all others.
 
+#include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -12,6 +14,7 @@ namespace twinleaf::aggregator {
 namespace {
 
 using namespace std::chrono_literals;
+using simulation::SimulatedNode;
 using testing::AnyOf;
 using testing::HasSubstr;
 using testing::StartsWith;
@@ -258,6 +261,148 @@ TEST_F(PointInTimeRestoreTest, MissingOrDamagedObjectIsNeverSkipped) {
   EXPECT_GE(failure_count, 8);
 }
 
+TEST_F(PointInTimeRestoreTest, NothingIsArchivedBelowTheMountPointOfAbsentStorage) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  BackUp();
+  WaitForBaseCopies();
+  bucket_->SetMounted(false);
+  Execute("INSERT INTO t VALUES (1), (2), (3), (4)");
+  cluster_->RunFor(4s);
+  bucket_->SetMounted(true);
+  cluster_->RunFor(2s);
+  EXPECT_EQ(RestoreCopy(ReadTime()), "OK 4");
+}
+
+TEST_F(PointInTimeRestoreTest, SchemaChangeDuringAnOutageOfTheBucketIsRestored) {
+  StartSmallCluster();
+  Execute("CREATE TABLE orders (id INT PRIMARY KEY)");
+  BackUp();
+  bucket_->SetReachable(false);
+  cluster_->RunFor(3s);
+  Execute("CREATE TABLE invoices (id INT PRIMARY KEY)");
+  Execute("INSERT INTO invoices VALUES (1), (2), (3)");
+  const std::string dump = DumpDatabase("shop");
+  cluster_->RunFor(2s);
+  const int64_t time = ReadTime();
+  cluster_->RunFor(8s);
+  // The next change is then logged in another partition.
+  cluster_->GetPrimary(0).Kill();
+  Execute("DROP TABLE orders");
+  Execute("DROP TABLE invoices");
+  bucket_->SetReachable(true);
+  cluster_->RunFor(5s);
+  ASSERT_THAT(RestoreCopy(time), StartsWith("OK"));
+  EXPECT_EQ(DumpDatabase("copy"), dump);
+}
+
+TEST_F(PointInTimeRestoreTest, InventoryCanTakeLongWhileItsReadsProgress) {
+  StartArchivedCluster({.leaf_count = 4, .partition_count = 8});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  BackUp();
+  Execute("INSERT INTO t VALUES (1), (2), (3)");
+  Execute("SET GLOBAL log_archive = ''");
+  cluster_->RunFor(2s);
+  // The aggregator's storage pauses for 8 s after each of four streams.
+  simulated_io::SimulatedDisk& disk = cluster_->GetAggregator(0).disk();
+  io::Timer timer(cluster_->client_environment().loop);
+  std::set<std::string> stream_paths;
+  bucket_->SetRequestHandler([&](const std::string& path) {
+    if (path.substr(path.rfind('/')).starts_with("/log-") && stream_paths.size() < 4 &&
+        stream_paths.insert(path).second) {
+      disk.SetStalled(true);
+      timer.Start(8s, [&] { disk.SetStalled(false); });
+    }
+    return OkStatus();
+  });
+  const Duration start_time = cluster_->now();
+  EXPECT_EQ(Connect(0)->Query("RESTORE DATABASE copy FROM 's3://bucket/base' UNTIL LATEST"),
+            "OK 3");
+  EXPECT_GT(cluster_->now() - start_time, 24s);
+  bucket_->SetRequestHandler(nullptr);
+}
+
+TEST_F(PointInTimeRestoreTest, DamagedLastObjectOfAnEndedStreamStopsNothingElse) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  WaitForBaseCopies();
+  std::map<std::string, std::string> last_paths;  // By stream.
+  for (SimulatedNode* leaf : cluster_->leaves()) leaf->Kill();
+  for (const std::string& path : ListArchiveFiles("/log-")) {
+    if (!path.ends_with(".partial")) last_paths[path.substr(0, path.rfind('/'))] = path;
+  }
+  for (const auto& [stream, path] : last_paths) bucket_->disk().CorruptByte(path, 20);
+  for (SimulatedNode* leaf : cluster_->leaves()) cluster_->StartNode(*leaf);
+  ASSERT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+  cluster_->RunFor(3s);
+  BackUp();
+  Execute("INSERT INTO t VALUES (1), (2), (3)");
+  cluster_->RunFor(1s);
+  EXPECT_EQ(RestoreCopy(ReadTime()), "OK 3");
+}
+
+TEST_F(PointInTimeRestoreTest, OneWallClockThatIsAheadExpiresNothing) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  BackUp();
+  Execute("INSERT INTO t VALUES (1), (2), (3)");
+  cluster_->RunFor(1s);
+  const int64_t time = ReadTime();
+  cluster_->RunFor(7s);
+  simulated_io::Host& host = cluster_->GetPrimary(0).host();
+  host.ShiftWallClock(8 * 24h);
+  cluster_->RunFor(35s);
+  host.ShiftWallClock(-8 * 24h);
+  EXPECT_EQ(RestoreCopy(time), "OK 3");
+}
+
+TEST_F(PointInTimeRestoreTest, OneWallClockThatIsAheadReleasesNoUnarchivedLog) {
+  simulation::ClusterOptions options{.leaf_count = 2, .partition_count = 2};
+  options.replication.log_retention_size = 64 << 20;
+  StartArchivedCluster(options);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a TEXT)");
+  BackUp();
+  bucket_->SetReachable(false);
+  cluster_->RunFor(2s);
+  for (int id = 0; id < 30; ++id) {
+    Execute(fmt::format("INSERT INTO t VALUES ({}, REPEAT('x', 30000))", id));
+  }
+  cluster_->RunFor(5s);
+  simulated_io::Host& host = cluster_->GetPrimary(0).host();
+  host.ShiftWallClock(8 * 24h);
+  cluster_->RunFor(1s);
+  host.ShiftWallClock(-8 * 24h);
+  bucket_->SetReachable(true);
+  cluster_->RunFor(3s);
+  EXPECT_EQ(Query("RESTORE DATABASE copy FROM 's3://bucket/base' UNTIL LATEST"), "OK 30");
+}
+
+TEST_F(PointInTimeRestoreTest, HealthyArchiveNeedsNoRetainedLog) {
+  simulation::ClusterOptions options{.leaf_count = 2, .partition_count = 2};
+  options.replication.log_retention_size = 0;
+  StartArchivedCluster(options);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a TEXT)");
+  BackUp();
+  for (int id = 0; id < 60; ++id) {
+    Execute(fmt::format("INSERT INTO t VALUES ({}, REPEAT('x', 30000))", id));
+    cluster_->RunFor(100ms);
+  }
+  EXPECT_EQ(RestoreCopy(ReadTime()), "OK 60");
+}
+
+TEST_F(PointInTimeRestoreTest, BackupsBelowTheArchiveDoNotExpire) {
+  StartSmallCluster();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t VALUES (1), (2), (3)");
+  const std::vector<std::string> names = {"log/points/202701", "log/log-events/202701"};
+  for (const std::string& name : names) BackUp(name);
+  cluster_->RunFor(35s);
+  for (const std::string& name : names) {
+    EXPECT_EQ(Query(fmt::format("RESTORE DATABASE copy FROM 's3://bucket/{}'", name)), "OK 3");
+    Execute("DROP DATABASE IF EXISTS copy");
+  }
+}
+
 TEST_F(PointInTimeRestoreTest, ExpiredObjectsAreDeleted) {
   StartSmallCluster();
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
@@ -267,7 +412,10 @@ TEST_F(PointInTimeRestoreTest, ExpiredObjectsAreDeleted) {
   cluster_->RunFor(30s);
   const size_t point_count = ListArchiveFiles("/points/").size();
   EXPECT_LT(point_count, 25);
-  EXPECT_LT(bucket_->disk().ListFiles().size() - point_count, 35);
+  // The base copies need the objects from 10 s before their time on.
+  const size_t object_count = ListArchiveFiles("/log/log-").size();
+  EXPECT_LT(object_count, 35);
+  EXPECT_LT(bucket_->disk().ListFiles().size() - point_count - object_count, 10);
   EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("lacks the log of partition 0 from the time"));
   BackUp("later");
   EXPECT_EQ(RestoreCopy(ReadTime(), "later"), "OK 1");
