@@ -27,6 +27,7 @@
 #include "io/linux/linux_runtime.h"
 #include "io/linux/process_limits.h"
 #include "io/linux/socket_address.h"
+#include "io/linux/table_descriptors.h"
 #include "monitoring/background_log.h"
 #include "monitoring/http_server.h"
 #include "node/node.h"
@@ -94,6 +95,23 @@ void FitConnectionsToDescriptorLimit(aggregator::ServerOptions& server) {
   spdlog::warn("max_connections is {} instead of {}, because RLIMIT_NOFILE is {}", max_count,
                server.max_connections, io::GetDescriptorLimit());
   server.max_connections = max_count;
+}
+
+// Table files must not take the descriptors that the logs and the links of a leaf need later.
+void ReserveLeafDescriptors(topology::ControlClient* control, size_t shard_count) {
+  // For event loops, io_uring, logs, and the files that workers read and write.
+  constexpr size_t kFixedCount = 96;
+  constexpr size_t kCountPerShard = 24;
+  const auto reserve = [control, shard_count] {
+    size_t peer_count = 0;
+    for (const topology::Node& node : control->GetMap()->state().nodes()) {
+      peer_count += 1 + (node.role() == topology::Node::LEAF ? 0 : node.shard_count());
+    }
+    io::ReserveNonTableDescriptors(kFixedCount + shard_count * kCountPerShard +
+                                   (shard_count + 1) * peer_count);
+  };
+  reserve();
+  control->AddMapListener(reserve);
 }
 
 void CountLeafCatalogMemory(topology::ControlClient* control) {
@@ -191,6 +209,7 @@ class Process {
     ServeStatusRequests(agent_->GetMessenger().GetTransport(kControlShard), control);
     if (is_leaf()) {
       CountLeafCatalogMemory(control);
+      ReserveLeafDescriptors(control, agent_->GetShardCount());
     } else {
       MonitorMemoryOverhead(options_.memory_limit, memory_timer_.emplace(environment.loop));
     }

@@ -15,6 +15,7 @@
 #include "io/linux/durable_writer.h"
 #include "io/linux/epoll_loop.h"
 #include "io/linux/file_descriptor.h"
+#include "io/linux/process_limits.h"
 
 namespace twinleaf::io {
 namespace {
@@ -185,6 +186,7 @@ StatusOr<std::unique_ptr<TemporaryFile>> LinuxDisk::CreateTemporaryFile() {
     return IsOutOfSpace() ? MakeTemporarySpaceError(path, reserved_size_)
                           : MakeFileError("create", path);
   }
+  TL_RETURN_IF_ERROR(CheckSocketDescriptor(file.get(), "a spill file"));
   return std::make_unique<LinuxTemporaryFile>(std::move(file), path, reserved_size_);
 }
 

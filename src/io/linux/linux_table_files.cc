@@ -14,12 +14,11 @@
 #include "io/linux/cached_read.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/linux_disk.h"
-#include "io/linux/process_limits.h"
+#include "io/linux/table_descriptors.h"
 
 namespace twinleaf::io {
 namespace {
 
-std::atomic<size_t> kept_descriptor_count = 0;
 std::atomic<uint64_t> read_error_count = 0;
 
 // Describes errno, which the failed call has just set.
@@ -67,18 +66,16 @@ class LinuxImmutableFile final : public ImmutableFile {
  public:
   LinuxImmutableFile(FileDescriptor descriptor, std::string path, uint64_t size)
       : path_(std::move(path)), size_(size) {
-    const size_t descriptor_limit = GetDescriptorLimit();
-    if (kept_descriptor_count >= descriptor_limit / 2) return;
+    if (!TryKeepTableDescriptor(descriptor.get())) return;
     PrepareCachedReads(descriptor.get());
     descriptor_ = std::move(descriptor);
-    // The second descriptor only saves CPU time, so it leaves most of the share to first ones.
-    if (kept_descriptor_count < descriptor_limit / 4) {
-      direct_descriptor_ = OpenForReading(path_, CacheUse::kDirect);
+    FileDescriptor direct_descriptor = OpenForReading(path_, CacheUse::kDirect);
+    if (TryKeepTableDescriptor(direct_descriptor.get(), /*is_second=*/true)) {
+      direct_descriptor_ = std::move(direct_descriptor);
     }
-    kept_descriptor_count += CountDescriptors();
   }
 
-  ~LinuxImmutableFile() override { kept_descriptor_count -= CountDescriptors(); }
+  ~LinuxImmutableFile() override { ReleaseTableDescriptors(CountDescriptors()); }
 
   uint64_t GetSize() const override { return size_; }
 

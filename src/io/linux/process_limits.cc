@@ -83,11 +83,11 @@ size_t GetMappingLimit() {
 }
 
 // The kernel assigns the lowest free descriptor, so all lower ones are in use.
-Status CheckSocketDescriptor(int descriptor) {
+Status CheckSocketDescriptor(int descriptor, std::string_view subject) {
   const size_t limit = GetDescriptorLimit();
   if (descriptor + std::min(limit / 8, kMaxReservedDescriptorCount) < limit) return OkStatus();
   return MakeSystemError(
-      EMFILE, fmt::format("no descriptor is left for a socket: RLIMIT_NOFILE is {}", limit));
+      EMFILE, fmt::format("no descriptor is left for {}: RLIMIT_NOFILE is {}", subject, limit));
 }
 
 size_t GetAvailableMemorySize(const std::string& root_directory) {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "io/resource_usage.h"
@@ -24,9 +25,10 @@ size_t GetDescriptorLimit();
 // Returns vm.max_map_count, or its default if it cannot be read.
 size_t GetMappingLimit();
 
-// Fails if a socket must not keep `descriptor`. The highest descriptors are reserved for files,
-// because a node that cannot open a file terminates.
-Status CheckSocketDescriptor(int descriptor);
+// Fails if a socket, or another `subject` whose number clients decide, must not keep `descriptor`.
+// The highest descriptors are reserved for files, because a node that cannot open a file
+// terminates.
+Status CheckSocketDescriptor(int descriptor, std::string_view subject = "a socket");
 
 // These return what the process may use: the resources of the machine, or the lowest limit of its
 // cgroups (version 1 or 2) and their ancestors. `root_directory` contains /proc and /sys.

@@ -16,7 +16,7 @@
 #include "io/disk.h"
 #include "io/linux/cached_read.h"
 #include "io/linux/file_descriptor.h"
-#include "io/linux/process_limits.h"
+#include "io/linux/table_descriptors.h"
 #include "storage/rocksdb/block_load_monitor.h"
 
 namespace twinleaf::storage {
@@ -34,7 +34,6 @@ constexpr int64_t kReadOverheadSize = 2 << 10;
 
 thread_local NonBlockingState* non_blocking_state = nullptr;
 thread_local bool is_reading_from_disk = false;
-std::atomic<size_t> kept_descriptor_count = 0;
 std::atomic<uint64_t> disk_read_error_count = 0;
 
 IOStatus MakeReadError(int error_number, const std::string& path) {
@@ -49,14 +48,13 @@ IOStatus MakeReadError(int error_number, const std::string& path) {
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
   TableFile(io::FileDescriptor descriptor, std::string path) : path_(std::move(path)) {
-    if (kept_descriptor_count >= io::GetDescriptorLimit() / 2) return;
-    ++kept_descriptor_count;
+    if (!io::TryKeepTableDescriptor(descriptor.get())) return;
     io::PrepareCachedReads(descriptor.get());
     descriptor_ = std::make_shared<io::FileDescriptor>(std::move(descriptor));
   }
 
   ~TableFile() override {
-    if (descriptor_ != nullptr) --kept_descriptor_count;
+    if (descriptor_ != nullptr) io::ReleaseTableDescriptors(1);
   }
 
   IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,

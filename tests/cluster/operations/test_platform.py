@@ -1,17 +1,22 @@
 """A node adapts to the limits of its machine, or refuses to start before it joins a cluster."""
 
 import contextlib
+import os
 import subprocess
 from functools import partial
 
 import pymysql
 import pytest
 
-from tests.cluster.harness import HOST, TWINLEAF, query
+from tests.cluster.harness import HOST, TWINLEAF, query, wait_until
 from tests.conftest import FIRST_PORT
 from tests.faults.kernel_features import deny_kernel_feature, limit_descriptors
 
 TOO_MANY_CONNECTIONS_ERROR = 1040
+
+
+def count_table_files(cluster, name):
+    return len(list((cluster.directory / name).glob("shard-*/rows/*.sst")))
 
 
 @pytest.mark.parametrize(
@@ -54,3 +59,25 @@ def test_connection_limit_follows_the_descriptor_limit(start_cluster):
         assert error.value.args[0] == TOO_MANY_CONNECTIONS_ERROR
         assert query(connections[0], "SELECT @@max_connections") == [(192,)]
         query(connections[0], "CREATE DATABASE d")
+
+
+def test_table_files_leave_descriptors_for_the_logs(start_cluster):
+    cluster = start_cluster(
+        aggregators=1, leaves=2, threads=8, partitions=96, memory_limit="768MiB"
+    )
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE d")
+        query(connection, "USE d")
+        query(connection, "CREATE TABLE t (id INT PRIMARY KEY, body MEDIUMTEXT)")
+        # After a checkpoint, a new copy comes from a snapshot, and has two table files.
+        for first_id in range(0, 2000, 100):
+            rows = (f"({first_id + i}, REPEAT('x', 60000))" for i in range(100))
+            query(connection, f"INSERT INTO t VALUES {','.join(rows)}")
+        cluster.kill_node("leaf-1")
+        cluster.erase_node("leaf-1")
+        cluster.start_node("leaf-1")
+        wait_until(lambda: count_table_files(cluster, "leaf-1") > 128, "the rebuild's files", 20)
+        cluster.wait_until_redundant()
+        cluster.relaunch_node("leaf-1", prepare=partial(limit_descriptors, 256))
+        assert [row[1] for row in query(connection, "CHECK REPLICAS")] == ["equal"] * 96
+    assert len(os.listdir(f"/proc/{cluster.get_pid('leaf-1')}/fd")) < 192
