@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace twinleaf::storage {
 namespace {
@@ -16,6 +17,12 @@ constexpr size_t kRecentWriteShare = 32;
 constexpr size_t kMaxRecentWriteSize = 8 << 20;
 // A fill with more changed keys is dropped, because each one takes an engine read on the loop.
 constexpr size_t kMaxRepeatedWriteCount = 64;
+// Further fills that overlap recent writes are dropped in one iteration of the loop. A step visits
+// one recent write.
+constexpr size_t kMaxRepairStepCount = 65536;
+constexpr size_t kStepsPerEngineRead = 32;
+// The memory of a recent write, beside its key.
+constexpr size_t kRecentWriteOverhead = 64;
 
 }  // namespace
 
@@ -88,7 +95,7 @@ void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
   const auto value =
       mutation.kind == Mutation::Kind::kPut ? std::optional(mutation.value) : std::nullopt;
   pages_.Update(encoded_key, value, version_);
-  RecordWrite(partition, encoded_key);
+  RecordWrite(encoded_key);
 }
 
 void RowCache::InvalidatePartition(PartitionId partition) {
@@ -120,15 +127,17 @@ void RowCache::OfferFill(const PageFill& fill) {
 void RowCache::InstallSnapshotFill(const PageFill& fill, PageTree::Version snapshot_version) {
   if (snapshot_version < min_fill_version_) return;
   std::vector<std::string_view> changed_keys;
-  const std::vector<RecentWrite>& writes = recent_writes_[fill.partition];
-  for (auto write = writes.rbegin(); write != writes.rend() && write->version > snapshot_version;
-       ++write) {
-    if (!fill.range.Contains(write->encoded_key)) continue;
-    if (std::ranges::find(changed_keys, write->encoded_key) != changed_keys.end()) continue;
+  for (auto write = recent_writes_.lower_bound(fill.range.begin);
+       write != recent_writes_.end() && fill.range.Contains(write->first); ++write) {
+    if (!TryChargeRepair(1)) return;
+    if (write->second <= snapshot_version) continue;
     if (changed_keys.size() == kMaxRepeatedWriteCount) return;
-    changed_keys.push_back(write->encoded_key);
+    changed_keys.push_back(write->first);
   }
-  if (!changed_keys.empty() && !write_mutations_().ok()) return;
+  if (!changed_keys.empty() &&
+      (!TryChargeRepair(changed_keys.size() * kStepsPerEngineRead) || !write_mutations_().ok())) {
+    return;
+  }
   // No snapshot has `version_` yet, so none sees the pages before their repair.
   pages_.Fill(fill.range, fill.DecodeRows(), changed_keys.empty() ? snapshot_version : version_);
   std::string value;
@@ -142,15 +151,25 @@ void RowCache::InstallSnapshotFill(const PageFill& fill, PageTree::Version snaps
   }
 }
 
-void RowCache::RecordWrite(PartitionId partition, std::string_view encoded_key) {
+bool RowCache::TryChargeRepair(size_t step_count) {
+  if (repair_step_count_ == 0) {
+    environment_.loop->Post([reference = self_] {
+      if (RowCache* cache = *reference) cache->repair_step_count_ = 0;
+    });
+  }
+  repair_step_count_ += step_count;
+  return repair_step_count_ <= kMaxRepairStepCount;
+}
+
+void RowCache::RecordWrite(std::string_view encoded_key) {
   const bool has_snapshots = self_.use_count() > 1;
   if (!has_snapshots ||
       recent_write_size_ > std::min(pages_.capacity() / kRecentWriteShare, kMaxRecentWriteSize)) {
     ForgetRecentWrites();
     return;
   }
-  recent_writes_[partition].push_back({version_, std::string(encoded_key)});
-  recent_write_size_ += sizeof(RecentWrite) + encoded_key.size();
+  recent_writes_.insert_or_assign(std::string(encoded_key), version_);
+  recent_write_size_ += kRecentWriteOverhead + encoded_key.size();
 }
 
 void RowCache::ForgetRecentWrites() {

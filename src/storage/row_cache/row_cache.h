@@ -1,7 +1,7 @@
 #ifndef TWINLEAF_STORAGE_ROW_CACHE_ROW_CACHE_H_
 #define TWINLEAF_STORAGE_ROW_CACHE_ROW_CACHE_H_
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 #include <absl/functional/any_invocable.h>
 
 #include <atomic>
@@ -10,7 +10,6 @@
 #include <memory>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "io/environment.h"
 #include "storage/row_cache/page_reader.h"
@@ -46,11 +45,6 @@ class RowCache final : public PageReader {
  private:
   class Snapshot;
 
-  struct RecentWrite {
-    PageTree::Version version;
-    std::string encoded_key;
-  };
-
   PageTree::Version GetVersion() const override { return version_; }
   StatusOr<const RowSource*> GetSource() override;
   bool AdmitLongScan(size_t size) override;  // Thread-safe.
@@ -61,7 +55,10 @@ class RowCache final : public PageReader {
 
   // Installs rows that a snapshot has read, and repeats the writes to them since then.
   void InstallSnapshotFill(const PageFill& fill, PageTree::Version snapshot_version);
-  void RecordWrite(PartitionId partition, std::string_view encoded_key);
+  // Counts `step_count` steps of InstallSnapshotFill(). Returns false if this iteration of the loop
+  // has had too many.
+  bool TryChargeRepair(size_t step_count);
+  void RecordWrite(std::string_view encoded_key);
   void ForgetRecentWrites();
 
   const std::unique_ptr<RowSource> source_;
@@ -77,9 +74,11 @@ class RowCache final : public PageReader {
   std::atomic<size_t> posted_fill_size_ = 0;
   // Each long scan that evicts pages moves this on; see AdmitLongScan().
   std::atomic<MonotonicTime> scan_admission_time_;
-  // The writes that snapshots from `min_fill_version_` on may lack, in order.
-  absl::flat_hash_map<PartitionId, std::vector<RecentWrite>> recent_writes_;
-  size_t recent_write_size_ = 0;
+  // The version of the last write to each store key that snapshots from `min_fill_version_` on may
+  // lack.
+  absl::btree_map<std::string, PageTree::Version> recent_writes_;
+  size_t recent_write_size_ = 0;  // Also counts the writes that later ones have replaced.
+  size_t repair_step_count_ = 0;
   PageTree::Version min_fill_version_ = 0;
 };
 
