@@ -11,6 +11,7 @@
 #include "execution/write/increment_update.h"
 #include "io/query_pacer.h"
 #include "jobs/job_threads.h"
+#include "replication/catch_up/snapshot_budget.h"
 
 namespace twinleaf::node {
 namespace {
@@ -30,7 +31,10 @@ leaf::Shard::Options MakeShardOptions(size_t memory_limit, uint32_t shard_count)
   leaf::Shard::Options options{.program_loader = &execution::LoadProgram,
                                .field_codec = execution::GetRowFieldCodec()};
   options.engine.max_fiber_count = kMaxLeafFiberCount / shard_count;
+  // A quarter of the shard's part of the memory budget.
+  options.engine.max_history_size = std::max(memory_limit / shard_count / 16, size_t{8} << 20);
   options.replication.FitToMemory(memory_limit / shard_count);
+  options.replication.leaf_memory_size = memory_limit;
   return options;
 }
 
@@ -44,6 +48,8 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
                                                                .min_share = 0.2,
                                                                .max_share = 2,
                                                                .part_count = scan_parallelism});
+  options.replication.snapshot_budget =
+      std::make_shared<replication::SnapshotBudget>(options.replication.leaf_memory_size);
   auto& scan_environments = options.scan_environments;
   for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
     scan_environments.push_back(

@@ -6,10 +6,13 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <memory>
 
 #include "base/time.h"
 
 namespace twinleaf::replication {
+
+class SnapshotBudget;
 
 // Tests turn these off, one at a time, to show that a checker detects the consequence. No flag or
 // configuration file reaches them.
@@ -59,6 +62,10 @@ struct Options {
   uint64_t max_cached_size = uint64_t{16} << 20;
   // A restarted primary gets the records that it lacks in messages of about this size.
   uint64_t max_probe_tail_size = uint64_t{16} << 20;
+  // The memory limit of the leaf, and the budget of that size which its shards share. Without one,
+  // the shard has its own.
+  uint64_t leaf_memory_size = uint64_t{1} << 30;
+  std::shared_ptr<SnapshotBudget> snapshot_budget;
   // Runs just before the node terminates because the row store is too damaged to take writes, if
   // every partition of the shard has an in-sync copy elsewhere. It may remove the shard's files.
   std::function<void()> damaged_store_handler;

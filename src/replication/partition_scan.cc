@@ -20,8 +20,8 @@ PartitionScan::PartitionScan(const storage::RowStore& store, PartitionId partiti
 
 Status PartitionScan::ReadChunk() {
   if (cursor_ == nullptr) {
-    cursor_ =
-        snapshot_->Scan(partition_, {}, ScanDirection::kForward, storage::ReadMode::kBlocking);
+    cursor_ = snapshot_->Scan(partition_, {.begin = next_key_}, ScanDirection::kForward,
+                              storage::ReadMode::kBlocking);
   }
   rows_.clear();
   while (rows_.size() < kChunkSize) {
@@ -31,14 +31,18 @@ Status PartitionScan::ReadChunk() {
     ++row_count_;
   }
   read_size_ += rows_.size();
-  return cursor_->status();
+  if (is_finished_) return cursor_->status();
+  next_key_.assign(cursor_->key()).push_back('\0');
+  // The buffers of the cursor would keep several copies of a large row until the end of the scan.
+  if (rows_.size() > 2 * kChunkSize) cursor_ = nullptr;
+  return OkStatus();
 }
 
 // The stored rows are compressed, by about as much as those that have been read.
 uint64_t PartitionScan::EstimateRemainingSize() const {
   if (is_finished_) return 0;
   const auto total_size = static_cast<double>(store_.EstimateSize(partition_, {}));
-  const auto remaining_size = static_cast<double>(store_.EstimateSize(partition_, cursor_->key()));
+  const auto remaining_size = static_cast<double>(store_.EstimateSize(partition_, next_key_));
   const double ratio = remaining_size < total_size
                            ? static_cast<double>(read_size_) / (total_size - remaining_size)
                            : 1;

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "storage/row_store.h"
 
@@ -27,6 +28,8 @@ class PartitionScan {
 
   const std::string& metadata() const { return metadata_; }
   const std::string& rows() const { return rows_; }
+  // Moves rows() to the caller.
+  std::string TakeRows() { return std::exchange(rows_, {}); }
   // Counts the rows of all chunks so far.
   uint64_t row_count() const { return row_count_; }
   bool is_finished() const { return is_finished_; }
@@ -35,7 +38,8 @@ class PartitionScan {
   const storage::RowStore& store_;
   const PartitionId partition_;
   std::shared_ptr<storage::RowReader> snapshot_;
-  std::unique_ptr<Cursor> cursor_;
+  std::unique_ptr<Cursor> cursor_;  // Null before the first chunk, and after a large row.
+  std::string next_key_;            // The successor of the last key of the chunk.
   std::string metadata_;
   std::string rows_;
   uint64_t row_count_ = 0;

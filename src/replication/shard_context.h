@@ -9,6 +9,7 @@
 #include "io/blocking_tasks.h"
 #include "io/environment.h"
 #include "replication/catch_up/catch_up_monitor.h"
+#include "replication/catch_up/snapshot_budget.h"
 #include "replication/catch_up/snapshot_pacer.h"
 #include "replication/migrations/upgrade_verification.h"
 #include "replication/options.h"
@@ -101,6 +102,10 @@ struct ShardContext {
   bool is_lease_awaited = false;
   size_t max_cached_size_per_copy = 0;
   int outgoing_snapshot_count = 0;
+  std::shared_ptr<SnapshotBudget> snapshot_budget =
+      options.snapshot_budget != nullptr
+          ? options.snapshot_budget
+          : std::make_shared<SnapshotBudget>(options.leaf_memory_size);
   SnapshotPacer snapshot_pacer;
   CatchUpMonitor catch_up_monitor;
   // A start reads back the partition's large commits. Many in a row would look like a stalled loop.

@@ -117,6 +117,11 @@ class Cluster:
     def get_pid(self, name: str) -> int:
         return int((self.directory / f"{name}.pid").read_text().split()[0])
 
+    def get_peak_memory(self, name: str) -> int:
+        """Returns the highest resident size of a node's process, in bytes."""
+        status = Path(f"/proc/{self.get_pid(name)}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) << 10
+
     def get_stored_size(self, name: str) -> int:
         """Returns the size of a leaf's table files."""
         size = 0

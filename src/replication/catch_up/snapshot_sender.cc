@@ -30,6 +30,7 @@ SnapshotSender::~SnapshotSender() { --context_->outgoing_snapshot_count; }
 
 void SnapshotSender::HandleCredit() {
   ++credit_count_;
+  if (!sent_chunks_.empty()) sent_chunks_.pop_front();
   ScheduleRead();
 }
 
@@ -38,7 +39,15 @@ void SnapshotSender::ScheduleRead() {
   if (scan_->is_finished()) return SendMetadata();
   is_reading_ = true;
   const Duration delay = context_->snapshot_pacer.ReserveChunk(context_->GetTime());
-  delay > Duration::zero() ? pacing_timer_.Start(delay, [this] { ReadRows(); }) : ReadRows();
+  delay > Duration::zero() ? pacing_timer_.Start(delay, [this] { ReserveChunk(); })
+                           : ReserveChunk();
+}
+
+void SnapshotSender::ReserveChunk() {
+  next_chunk_ = std::make_shared<SnapshotBudget::Reservation>(
+      context_->snapshot_budget, context_->environment.loop, [sender = weak_factory_.GetPointer()] {
+        if (sender) sender->ReadRows();
+      });
 }
 
 void SnapshotSender::ReadRows() {
@@ -49,20 +58,24 @@ void SnapshotSender::ReadRows() {
         if (is_estimate_due) *remaining_size = scan->EstimateRemainingSize();
         return OkStatus();
       },
-      [sender = weak_factory_.GetPointer(), remaining_size](const Status& status) {
+      // The read keeps its reservation also if the sender is destroyed.
+      [sender = weak_factory_.GetPointer(), remaining_size,
+       chunk = std::exchange(next_chunk_, nullptr)](const Status& status) {
         if (!sender) return;
         sender->remaining_size_ = *remaining_size;
-        sender->HandleRowsRead(status);
+        sender->HandleRowsRead(status, chunk);
       });
 }
 
-void SnapshotSender::HandleRowsRead(const Status& status) {
+void SnapshotSender::HandleRowsRead(const Status& status,
+                                    std::shared_ptr<SnapshotBudget::Reservation> chunk) {
   if (!status.ok()) return std::exchange(failure_handler_, nullptr)(status);
   is_reading_ = false;
-  if (!scan_->rows().empty()) {
+  if (const std::string rows = scan_->TakeRows(); !rows.empty()) {
     --credit_count_;
-    peer_->Send(
-        {PartitionMessage::Kind::kSnapshotRows, partition_, session_, {}, 0, scan_->rows()});
+    chunk->FinishRead(rows.size());
+    sent_chunks_.push_back(std::move(chunk));
+    peer_->Send({PartitionMessage::Kind::kSnapshotRows, partition_, session_, {}, 0, rows});
   }
   ScheduleRead();
 }

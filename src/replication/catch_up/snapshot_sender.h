@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_REPLICATION_CATCH_UP_SNAPSHOT_SENDER_H_
 #define TWINLEAF_REPLICATION_CATCH_UP_SNAPSHOT_SENDER_H_
 
+#include <deque>
 #include <memory>
 
 #include "base/weak_pointer.h"
@@ -10,7 +11,8 @@
 namespace twinleaf::replication {
 
 // Sends the committed state of a partition, as of its construction, within one session. A worker
-// reads the rows, and the replica's credits limit how many are in flight. Destruction cancels it.
+// reads the rows. The replica's credits and the leaf's SnapshotBudget limit how many are in flight.
+// Destruction cancels it.
 class SnapshotSender {
  public:
   // `failure_handler` runs if the rows cannot be read, and may destroy this object.
@@ -22,13 +24,17 @@ class SnapshotSender {
 
   void HandleCredit();
 
+  // Returns whether it waits for the chunks of other snapshots, and the replica owes no credit.
+  bool IsWaitingForBudget() const { return next_chunk_ != nullptr && sent_chunks_.empty(); }
+
   // An estimate of the bytes that have not been read yet.
   uint64_t remaining_size() const { return remaining_size_; }
 
  private:
   void ScheduleRead();
+  void ReserveChunk();
   void ReadRows();
-  void HandleRowsRead(const Status& status);
+  void HandleRowsRead(const Status& status, std::shared_ptr<SnapshotBudget::Reservation> chunk);
   void SendMetadata();
 
   ShardContext* context_;
@@ -38,6 +44,9 @@ class SnapshotSender {
   const LogPosition position_;
   StatusCallback failure_handler_;
   std::shared_ptr<PartitionScan> scan_;  // Null after the end has been sent.
+  // Set until the budget admits the next read.
+  std::shared_ptr<SnapshotBudget::Reservation> next_chunk_;
+  std::deque<std::shared_ptr<SnapshotBudget::Reservation>> sent_chunks_;  // Without a credit.
   int credit_count_;
   uint64_t chunk_count_ = 0;
   uint64_t remaining_size_ = 0;

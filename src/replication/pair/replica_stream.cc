@@ -271,8 +271,11 @@ void ReplicaStream::RequestChecksum(std::string_view request) {
 
 void ReplicaStream::HandleTick() {
   may_probe_ = !peer_->IsUnresponsive();
-  const bool owes_answer = IsStreaming() ? HasUnacknowledgedRecords() || peer_->IsUnresponsive()
-                                         : state_ != State::kAwaitingSnapshot;
+  const bool is_snapshot_queued =
+      state_ == State::kAwaitingSnapshot ||
+      (snapshot_sender_ != nullptr && snapshot_sender_->IsWaitingForBudget());
+  const bool owes_answer =
+      IsStreaming() ? HasUnacknowledgedRecords() || peer_->IsUnresponsive() : !is_snapshot_queued;
   stalled_tick_count_ =
       owes_answer ? std::min(stalled_tick_count_ + 1, kSnapshotTimeoutTickCount) : 0;
   if (state_ == State::kSendingSnapshot &&

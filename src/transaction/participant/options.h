@@ -55,6 +55,8 @@ struct EngineOptions {
   // logged in parts of the second size. See StagedCommitter.
   size_t max_unstaged_size = size_t{8} << 20;
   size_t staged_part_size = size_t{1} << 20;
+  // The bytes of the shard's recent states, beyond which the oldest are dropped. See ShardHistory.
+  size_t max_history_size = size_t{64} << 20;
   // In bytes. See CommitPipeline::AdmitWriter().
   size_t stalled_write_reserve = size_t{256} << 10;
   // Bounds the fibers of waiting writes and of commits (a half each), and of waiting reads and

@@ -25,11 +25,6 @@ LONG_CALL = (
 DOCUMENT = json.dumps({"k" * 60000: ["a"] * 10000})
 
 
-def get_peak_memory(cluster, name):
-    status = Path(f"/proc/{cluster.get_pid(name)}/status").read_text()
-    return int(status.split("VmHWM:")[1].split()[0]) << 10
-
-
 def run_for_error(connection, sql):
     """Returns the error number, or else the only value."""
     try:
@@ -51,7 +46,7 @@ def test_large_results_are_refused_within_the_memory_limit(start_cluster):
         for call in calls:
             result = run_for_error(connection, f"SELECT LENGTH({call})")
             assert result in (None, OUT_OF_MEMORY, RESULT_TOO_LARGE, TOO_MANY_STEPS), call[:30]
-            assert get_peak_memory(cluster, "aggregator-0") < MEMORY_LIMIT, call[:30]
+            assert cluster.get_peak_memory("aggregator-0") < MEMORY_LIMIT, call[:30]
 
 
 def test_json_aggregate_stays_within_the_memory_limit(start_cluster):
@@ -63,7 +58,7 @@ def test_json_aggregate_stays_within_the_memory_limit(start_cluster):
     )
     with cluster.connect() as connection:
         assert run_for_error(connection, sql) in (1000 * (len(element) + 2), OUT_OF_MEMORY)
-    assert get_peak_memory(cluster, "aggregator-0") < MEMORY_LIMIT
+    assert cluster.get_peak_memory("aggregator-0") < MEMORY_LIMIT
 
 
 def test_search_for_one_path_ignores_later_matches(connection):
@@ -93,7 +88,7 @@ def test_working_memory_of_functions_stays_within_the_limit(start_cluster):
             ("SUBSTRING_INDEX(REPEAT(',', 60000000), ',', 2)", ","),
         ]:
             assert run_for_error(connection, f"SELECT {call}") == expected
-            assert get_peak_memory(cluster, "aggregator-0") < MEMORY_LIMIT, call
+            assert cluster.get_peak_memory("aggregator-0") < MEMORY_LIMIT, call
 
 
 @pytest.mark.parametrize(

@@ -3,8 +3,12 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
-from tests.cluster.harness import query
+import pymysql
+from pymysql.constants import ER
+
+from tests.cluster.harness import query, wait_until
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 MEBIBYTE = 1 << 20
@@ -14,6 +18,17 @@ SUMMARY = "SELECT COUNT(*), SUM(LENGTH(body)) FROM {}.t"
 
 def make_incompressible_text(size):
     return random.Random(size).randbytes(size // 2).hex()
+
+
+def try_write(connection, sql):
+    """Returns False if the leaves are overloaded."""
+    try:
+        query(connection, sql)
+    except pymysql.MySQLError as error:
+        if error.args[0] != ER.LOCK_DEADLOCK:
+            raise
+        return False
+    return True
 
 
 def test_scan_returns_large_rows_that_follow_small_ones(cluster, database):
@@ -47,6 +62,27 @@ def test_restore_keeps_a_large_row(database, connection):
     query(connection, f"BACKUP DATABASE {database} TO '{database}'")
     query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
     assert query(connection, SUMMARY.format(f"{database}_copy")) == [(1, size)]
+
+
+def test_rebuild_of_large_rows_stays_within_the_memory_limit(start_cluster):
+    memory_limit, row_size, row_count = 256 * MEBIBYTE, 6 * MEBIBYTE, 48
+    cluster = start_cluster(
+        aggregators=1, leaves=2, threads=2, partitions=16, memory_limit=memory_limit
+    )
+    with cluster.connect() as connection:
+        for sql in ("CREATE DATABASE d", "USE d", CREATE_TABLE):
+            query(connection, sql)
+        for row_id in range(row_count):
+            sql = f"REPLACE INTO t VALUES ({row_id}, REPEAT('x', {row_size}))"
+            wait_until(partial(try_write, connection, sql), "the insertion")
+        cluster.kill_node("leaf-1")
+        cluster.erase_node("leaf-1")
+        cluster.start_node("leaf-1")
+        wait_until(lambda: cluster.get_stored_size("leaf-1"), "the rebuild to start")
+        cluster.wait_until_redundant()
+        for leaf in ("leaf-0", "leaf-1"):
+            assert cluster.get_peak_memory(leaf) < memory_limit
+        assert [row[1] for row in query(connection, "CHECK REPLICAS")] == ["equal"] * 16
 
 
 @known_bug("journal/bugs/open/job-holds-large-row.md", is_deterministic=False)

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "base/node_memory.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 #include "transaction/participant/versions/partition_history.h"
 
@@ -466,6 +467,46 @@ TEST_F(ClockSnapshotTest, SnapshotKeepsDeletedRangesAndRefusesANewerSchema) {
   reader.session().Rollback();
   reader.Begin(Isolation::kRepeatableRead);
   EXPECT_EQ(Describe(reader.Run({Get(1, "b")}, {.table_version = 2})), "");
+}
+
+class LimitedHistoryTest : public ClockSnapshotTest {
+ protected:
+  static constexpr size_t kMaxSize = 256 << 10;
+
+  LimitedHistoryTest() : ClockSnapshotTest({.max_history_size = kMaxSize}) {}
+
+  // Updates one row, and expects that the histories of its two copies stay near their limit.
+  void UpdateRow(int update_count, size_t value_size) {
+    const size_t old_size = GetReservedMemory();
+    for (int i = 0; i < update_count; ++i) {
+      ASSERT_EQ(Describe(writer.Run({Put(1, "b", std::string(value_size, 'x'))})), "");
+    }
+    RunFor(500ms);
+    EXPECT_LT(GetReservedMemory(), old_size + 4 * kMaxSize);
+  }
+};
+
+TEST_F(LimitedHistoryTest, WideCommitsCostNoSnapshot) {
+  ASSERT_EQ(BeginWithRead({Get(0, "a")}), "a=0");
+  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kRegisterSnapshot);
+  UpdateRow(100, 30'000);
+  cluster.ReleaseMessages(kReader, kLeaves[1]);
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "b=0");
+}
+
+TEST_F(LimitedHistoryTest, FullHistoryFailsOnlyAnUnregisteredSnapshot) {
+  ASSERT_EQ(BeginWithRead({Get(0, "a")}), "a=0");
+  ASSERT_EQ(Describe(writer.Run({Put(1, "b", "1")})), "");
+  RunFor(1500ms);
+  ScriptedClient later_reader(&cluster, 0);
+  later_reader.Begin(Isolation::kRepeatableRead);
+  ASSERT_EQ(Describe(later_reader.Run({Get(0, "a")})), "a=0");
+  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kRegisterSnapshot);
+  UpdateRow(600, 1900);
+  cluster.ReleaseMessages(kReader, kLeaves[1]);
+  EXPECT_EQ(Describe(later_reader.Run({Get(1, "b")})), "error 1213");
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "b=0");
+  EXPECT_EQ(BeginWithRead({Get(1, "b")}), "b=" + std::string(1900, 'x'));
 }
 
 class SpilledClockSnapshotTest : public ClockSnapshotTest {

@@ -9,7 +9,7 @@ namespace {
 
 // A read of a past state indexes the changes of about one segment.
 constexpr size_t kMaxSegmentSize = 16 << 10;
-// The memory of a change, beside its mutations.
+// The memory of a change, beside its mutations. A segment that replaces a write set has as much.
 constexpr size_t kChangeOverhead = sizeof(WriteSet) + 64;
 
 }  // namespace
@@ -33,15 +33,16 @@ void PartitionHistory::AddChange(Timestamp timestamp, std::shared_ptr<WriteSet> 
   RaiseMaxTimestamp(timestamp);
   Segment& segment = segments_.back();
   auto state = registered_states_.lower_bound(timestamp);
+  size_t size = kChangeOverhead;
   if (write_set == nullptr) {
     registered_states_.erase(state, registered_states_.end());
   } else {
     for (; state != registered_states_.end(); ++state)
       state->second.write_sets.push_back(write_set);
-    const size_t size = kChangeOverhead + write_set->batch().size() + write_set->increments.size();
-    segment.size += size;
-    size_ += size;
+    size += write_set->batch().size() + write_set->increments.size();
   }
+  segment.size += size;
+  size_ += size;
   segment.min_change_timestamp = std::min(segment.min_change_timestamp, timestamp);
   segment.changes.push_back({timestamp, std::move(write_set)});
 }

@@ -17,6 +17,11 @@ constexpr Duration kRetention = kSnapshotRegistrationAge + 2s;
 constexpr int kRetentionTickCount = kRetention / kHistoryTickPeriod;
 // After each snapshot of the row store, the first write to a cached page copies that page.
 constexpr Duration kMinSegmentInterval = 20ms;
+// Once the history has this share of its limit, a commit above the second size starts a segment
+// instead of being kept.
+constexpr size_t kWriteSetShare = 4;
+constexpr size_t kMaxKeptCommitSize = 2 << 10;
+constexpr size_t kReservationStep = 64 << 10;
 
 bool PinHistory(const PartitionHistory& history, const std::shared_ptr<Partition>& partition,
                 Timestamp timestamp, Snapshot& snapshot) {
@@ -107,7 +112,9 @@ void ShardHistory::AddRecord(PartitionId id, Lsn lsn, std::string_view payload) 
     case RecordType::kIngest: {
       std::shared_ptr<WriteSet> write_set = GetWriteSet(id, lsn, *record);
       const bool needs_segment = write_set == nullptr;
+      const size_t old_size = history.size();
       history.AddChange(record->timestamp, std::move(write_set));
+      size_ += history.size() - old_size;
       if (!needs_segment && !history.IsLastSegmentLong()) break;
       const MonotonicTime now = shard_.clock.GetMonotonicTime();
       if (!needs_segment && now - last_segment_time_ < kMinSegmentInterval) break;
@@ -131,14 +138,18 @@ void ShardHistory::AddRecord(PartitionId id, Lsn lsn, std::string_view payload) 
       return;
   }
   if (shard_.partitions.contains(id)) HandleCommitDecided(record->timestamp);
+  EnforceSizeLimit();
 }
 
 std::shared_ptr<WriteSet> ShardHistory::GetWriteSet(PartitionId id, Lsn lsn,
                                                     const Record& record) const {
   if (record.type == RecordType::kDeleteRanges || record.type == RecordType::kIngest)
     return nullptr;
-  const bool is_large =
-      record.part_count != 0 || record.rows.size() > shard_.options.max_small_branch_size;
+  size_t max_size = shard_.options.max_small_branch_size;
+  if (size_ > shard_.options.max_history_size / kWriteSetShare) {
+    max_size = std::min(max_size, kMaxKeptCommitSize);
+  }
+  const bool is_large = record.part_count != 0 || record.rows.size() > max_size;
   // A new segment then has exactly the state at the record's timestamp.
   if (is_large && IsUnchangedSince(id, record.timestamp)) return nullptr;
   if (const auto& partition = shard_.FindPartition(id)) {
@@ -183,21 +194,47 @@ void ShardHistory::AddSegmentToAllCopies() {
   }
 }
 
-void ShardHistory::Tick() {
+void ShardHistory::DropSegments(MonotonicTime min_time) {
   std::vector<Timestamp> timestamps;
+  timestamps.reserve(registrations_.size());
+  for (const auto& [timestamp, registration] : registrations_) timestamps.push_back(timestamp);
+  for (MovedPartition& moved : moved_partitions_) moved.history.DropSegments(min_time, timestamps);
+  size_ = 0;
+  for (auto& [id, history] : copies_) {
+    history.DropSegments(min_time, timestamps);
+    size_ += history.size();
+  }
+  memory_.ForceResize(size_);
+}
+
+void ShardHistory::EnforceSizeLimit() {
+  const size_t max_size = shard_.options.max_history_size;
+  if (size_ > max_size) {
+    AddSegmentToAllCopies();  // The last segment of a copy is never dropped.
+    Duration max_age = last_segment_time_ - tick_times_.front();
+    do {
+      max_age = max_age / 8 * 7;
+      DropSegments(last_segment_time_ - max_age + Duration(1));
+    } while (size_ > max_size / 8 * 7 && max_age > Duration::zero());
+  }
+  if (size_ > memory_.size()) memory_.ForceResize(size_ + kReservationStep);
+}
+
+void ShardHistory::Tick() {
   for (auto entry = registrations_.begin(); entry != registrations_.end();) {
     Registration& registration = entry->second;
     if (registration.owner.expired() && ++registration.orphaned_tick_count > kRetentionTickCount) {
       entry = registrations_.erase(entry);
     } else {
-      timestamps.push_back(entry++->first);
+      ++entry;
     }
   }
   unused_tick_count_ = shard_.clock_generation != 0 ? 0 : unused_tick_count_ + 1;
-  if (unused_tick_count_ > kRetentionTickCount && timestamps.empty()) {
+  if (unused_tick_count_ > kRetentionTickCount && registrations_.empty()) {
     is_recording_ = false;
     copies_.clear();
     moved_partitions_.clear();
+    size_ = 0;
     return memory_.ForceResize(0);
   }
   AddSegmentToAllCopies();
@@ -209,13 +246,7 @@ void ShardHistory::Tick() {
     return moved.stop_time < min_time &&
            !HasRegistration(0, moved.partition->limits().committed_ceiling());
   });
-  for (MovedPartition& moved : moved_partitions_) moved.history.DropSegments(min_time, timestamps);
-  size_t size = 0;
-  for (auto& [id, history] : copies_) {
-    history.DropSegments(min_time, timestamps);
-    size += history.size();
-  }
-  memory_.ForceResize(size);
+  DropSegments(min_time);
   timer_.Start(kHistoryTickPeriod, [this] { Tick(); });
 }
 

@@ -79,6 +79,11 @@ class ShardHistory {
   // Starts the history of partition `id` with the present `rows`.
   void AddCopy(PartitionId id, std::shared_ptr<storage::RowReader> rows);
   void AddSegmentToAllCopies();
+  // Drops the segments that ended before `min_time`, and charges the others to the memory budget.
+  void DropSegments(MonotonicTime min_time);
+  // Charges the segments to the memory budget, after dropping the oldest ones if they exceed
+  // `max_history_size`. Snapshots that need those and are not registered get a retryable error.
+  void EnforceSizeLimit();
   void Tick();
 
   ShardState& shard_;
@@ -90,6 +95,7 @@ class ShardHistory {
   Timestamp max_visible_timestamp_ = 0;
   MonotonicTime last_segment_time_;
   std::deque<MonotonicTime> tick_times_;  // Of the ticks within the retention.
+  size_t size_ = 0;  // The bytes of `copies_`, and of the copies dropped since the last tick.
   MemoryReservation memory_;
   io::Timer timer_;
 };
