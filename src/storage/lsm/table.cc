@@ -1,6 +1,7 @@
 #include "storage/lsm/table.h"
 
 #include <algorithm>
+#include <initializer_list>
 #include <utility>
 
 #include "base/errors.h"
@@ -21,6 +22,9 @@ struct RecentBlock {
   ByteBuffer uncompressed_bytes;
 };
 
+// Longer keys stay in memory only as far as they are needed to tell the segments apart.
+constexpr size_t kMaxBoundSize = 256;
+
 std::atomic<uint64_t> table_instance_count = 0;
 
 unsigned __int128 GetKeyHead(std::string_view key) {
@@ -28,6 +32,25 @@ unsigned __int128 GetKeyHead(std::string_view key) {
   key.copy(reinterpret_cast<char*>(words), sizeof(words));
   return static_cast<unsigned __int128>(__builtin_bswap64(words[0])) << 64 |
          __builtin_bswap64(words[1]);
+}
+
+// Returns the size of a start of `key` that extends beyond what `key` shares with `neighbors`.
+size_t GetBoundSize(std::string_view key, std::initializer_list<std::string_view> neighbors) {
+  size_t size = kMaxBoundSize;
+  for (const std::string_view other : neighbors) {
+    if (other == key) continue;
+    size = std::max<size_t>(size, std::ranges::mismatch(key, other).in1 - key.begin() + 2);
+  }
+  return size;
+}
+
+// Returns a key that is not below `key`, and has at least its first `min_size - 1` bytes.
+std::string MakeUpperBound(std::string_view key, size_t min_size) {
+  const size_t index = key.find_first_not_of('\xff', min_size - 1);
+  if (index == std::string_view::npos || index + 1 == key.size()) return std::string(key);
+  std::string bound(key.substr(0, index + 1));
+  bound.back() = static_cast<char>(static_cast<uint8_t>(bound.back()) + 1);
+  return bound;
 }
 
 }  // namespace
@@ -66,7 +89,7 @@ Status Table::Open() {
                      kLsmFormatVersion);
   }
   if (directory_offset > footer_offset) return MakeDamageError(footer_offset);
-  const size_t directory_size = footer_offset - directory_offset;
+  size_t directory_size = footer_offset - directory_offset;
   TL_ASSIGN_OR_RETURN(directory_, LoadBlock(directory_offset, directory_size, ReadMode::kBlocking));
   reader = ByteReader({directory_.get(), directory_size - sizeof(BlockTrailer)});
   statistics_ = {reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint()};
@@ -93,9 +116,34 @@ Status Table::Open() {
   if (!reader.ok() || segments_.empty() || offset != directory_offset) {
     return MakeDamageError(directory_offset);
   }
+  ShortenBounds(directory_size);
   resident_size_ = directory_size + segments_.size() * (sizeof(Segment) + sizeof(KeyHead));
   cache_.AddResidentSize(resident_size_);
   return OkStatus();
+}
+
+void Table::ShortenBounds(size_t& directory_size) {
+  if (directory_size <= segments_.size() * 4 * kMaxBoundSize) return;
+  // Both bounds keep the prefix that a segment's keys share, because its BlockIndex omits that.
+  std::vector<std::string> bounds;
+  for (size_t i = 0; i < segments_.size(); ++i) {
+    const std::string_view first = segments_[i].first_key;
+    const std::string_view last = segments_[i].last_key;
+    bounds.emplace_back(
+        i == 0 ? first : first.substr(0, GetBoundSize(first, {segments_[i - 1].last_key, last})));
+    bounds.push_back(
+        i + 1 == segments_.size()
+            ? std::string(last)
+            : MakeUpperBound(last, GetBoundSize(last, {first, segments_[i + 1].first_key})));
+  }
+  directory_size = 0;
+  for (const std::string& bound : bounds) directory_size += bound.size();
+  directory_ = std::make_unique_for_overwrite<char[]>(directory_size);
+  char* end = directory_.get();
+  for (size_t i = 0; i < bounds.size(); ++i) {
+    (i % 2 == 0 ? segments_[i / 2].first_key : segments_[i / 2].last_key) = {end, bounds[i].size()};
+    end = std::ranges::copy(bounds[i], end).out;
+  }
 }
 
 StatusOr<LookupResult> Table::Get(const LookupRequest& request, FilterUse filter_use,

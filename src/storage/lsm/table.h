@@ -36,6 +36,8 @@ class Table : public std::enable_shared_from_this<Table> {
     uint32_t data_size = 0;
     uint32_t index_size = 0;
     uint32_t filter_size = 0;
+    // Inclusive bounds of its keys, which overlap no other segment's. They are the keys themselves
+    // at both ends of the table, and wherever those are short.
     std::string_view first_key;
     std::string_view last_key;
   };
@@ -102,6 +104,9 @@ class Table : public std::enable_shared_from_this<Table> {
 
   // Returns the index of the first segment whose last key is not below `key`.
   size_t FindLowerBound(std::string_view key) const;
+  // Replaces long keys in `segments_` by shorter bounds, and `directory_` by a block with only the
+  // bounds. `directory_size` is the size of `directory_` before and after.
+  void ShortenBounds(size_t& directory_size);
   // Reads an uncompressed block.
   StatusOr<std::unique_ptr<char[]>> LoadBlock(
       uint64_t offset, size_t size, ReadMode mode,

@@ -76,7 +76,9 @@ bool BlockIndex::IsValid(uint32_t data_size, std::string_view first_key,
     return false;
   }
   const size_t prefix_size = LoadWord(1);
-  if (prefix_size > first_key.size() || !last_key.starts_with(first_key.substr(0, prefix_size))) {
+  // The bounds of a single key can be shorter than that key.
+  if (block_count() > 1 &&
+      (prefix_size > first_key.size() || !last_key.starts_with(first_key.substr(0, prefix_size)))) {
     return false;
   }
   size_t separator_end = 0;
@@ -92,6 +94,7 @@ bool BlockIndex::IsValid(uint32_t data_size, std::string_view first_key,
 }
 
 size_t BlockIndex::Search(std::string_view key, bool is_inclusive) const {
+  if (block_count() == 1) return 0;
   for (size_t offset = 0; offset < std::min(bytes_.size(), kMaxPrefetchedIndexSize);
        offset += kCacheLineSize) {
     __builtin_prefetch(bytes_.data() + offset);

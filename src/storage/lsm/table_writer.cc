@@ -128,7 +128,9 @@ StatusOr<TablePointer> TableWriter::Finish() {
                                statistics_.max_deletion_excess, segment_count_}) {
     writer.WriteVarint(count);
   }
-  TL_RETURN_IF_ERROR(AppendBlock(payload + encoded_segments_).status());
+  // With long keys the directory is large, and OpenTable() reads it again.
+  TL_RETURN_IF_ERROR(AppendBlock(encoded_segments_.insert(0, payload)).status());
+  std::string().swap(encoded_segments_);
   payload.clear();
   writer.WriteFixed<uint64_t>(segment_offset_);
   writer.WriteFixed<uint32_t>(kLsmFormatVersion);

@@ -145,6 +145,46 @@ TEST_F(LsmTreeTest, DetectsTheDamageOfAnyByteAndAnyTruncation) {
   EXPECT_TRUE(HasErrorCode(Reopen(), errors::kCorruption));
 }
 
+TEST_F(LsmTreeTest, LongKeysAreFoundWithoutStayingInMemory) {
+  const auto cache = std::make_shared<IndexCache>(16 << 20);
+  tree.emplace(directory,
+               LsmTree::Options{.disk = &disk, .memtable_size = 64 << 20, .index_cache = cache});
+  ASSERT_EQ(tree->Open(), OkStatus());
+  // The keys share prefixes of many sizes. A segment has one to several of them.
+  const auto draw_key = [&] {
+    std::string key = EncodeStoreKey(0, "idx0") + std::string(random() % 600, 'p');
+    for (int i = 0; i < 700; ++i) key += "\0a\xfe\xff\xff"[random() % 5];
+    return key;
+  };
+  for (int i = 0; i < 40; ++i) {
+    std::string suffix(i % 2 == 0 ? 1'100'000 : 200'000, 0);
+    std::ranges::generate(suffix, std::ref(random));
+    const std::string key = draw_key() + suffix;
+    tree->PutRow(key, expected[key] = std::to_string(i));
+  }
+  Flush();
+  EXPECT_LT(cache->GetUtilization(), 0.5);
+
+  const TreeReader reader = tree->GetLatestReader();
+  const KeyRange partition = GetPartitionKeyRange(0);
+  const auto read_first_value = [&](const KeyRange& range, ScanDirection direction) {
+    const auto cursor = reader.Scan(range, direction, ReadMode::kBlocking);
+    return cursor->Next() ? std::string(cursor->value()) : "none";
+  };
+  for (const auto& [stored_key, stored_value] : expected) {
+    for (const std::string& key : {stored_key, stored_key + '\0', stored_key.substr(0, 1400),
+                                   stored_key.substr(0, 1400) + "\xff\xff", draw_key()}) {
+      std::string value;
+      ASSERT_EQ(reader.Get(key, ReadMode::kBlocking, &value).value(), key == stored_key);
+      const auto next = expected.lower_bound(key);
+      ASSERT_EQ(read_first_value({key, partition.end}, ScanDirection::kForward),
+                next == expected.end() ? "none" : next->second);
+      ASSERT_EQ(read_first_value({partition.begin, key}, ScanDirection::kBackward),
+                next == expected.begin() ? "none" : std::prev(next)->second);
+    }
+  }
+}
+
 TEST_F(LsmTreeTest, CompactionReportsDamageAndSucceedsOnceThePartitionIsDropped) {
   PutRows(30);
   Flush();
