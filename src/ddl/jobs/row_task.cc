@@ -103,7 +103,7 @@ class Batch {
                                                position_);
       }
       case RowTask::BUILD_VIEW:
-        return BuildView(*resources_.data_client, table_, task_.storage_id(), position_);
+        return BuildView(resources_, table_, task_.storage_id(), position_);
       case RowTask::EXPIRE_ROWS:
         return ExpireRows(resources_, catalog, table_, max_row_count_, position_);
       case RowTask::VALIDATE_FOREIGN_KEY:

@@ -43,9 +43,15 @@ bool CanBuildViews(const catalog::Table& table, const JobMap& jobs) {
   });
 }
 
+// Without a transport, only the oldest formats are known to be safe.
+ClusterVersion GetActiveVersion(const Resources& resources) {
+  return resources.transport == nullptr ? cluster_version::kBaseline
+                                        : resources.transport->GetClusterVersion();
+}
+
 }  // namespace
 
-Status BuildView(access::DataClient& client, const catalog::TablePointer& table,
+Status BuildView(const Resources& resources, const catalog::TablePointer& table,
                  catalog::StorageId view_id, execution::TablePosition& position) {
   const auto& views = table->materialized_views;
   const auto view = std::ranges::find(views, view_id, &catalog::MaterializedView::id);
@@ -55,9 +61,10 @@ Status BuildView(access::DataClient& client, const catalog::TablePointer& table,
   }
   TL_ASSIGN_OR_RETURN(const plan::ViewDefinition definition,
                       planner::BindMaterializedView(table, view - views.begin()));
-  TL_ASSIGN_OR_RETURN(
-      const auto progress,
-      execution::ViewMerger(definition).RunBatch(client, position.partition, /*can_build=*/true));
+  TL_ASSIGN_OR_RETURN(const auto progress,
+                      execution::ViewMerger(definition)
+                          .RunBatch(*resources.data_client, position.partition, /*can_build=*/true,
+                                    GetActiveVersion(resources)));
   position.row_count += progress.row_count;
   // The partition stores the real position.
   position.AdvanceTo(progress.has_more ? "\1" : "");
@@ -219,7 +226,9 @@ StatusOr<execution::ViewMerger::Progress> ViewMaintainer::RunBatch(
   const auto old_pause = view.build_pauses.find(partition);
   const bool is_paused =
       old_pause != view.build_pauses.end() && clock.GetMonotonicTime() < old_pause->second.end_time;
-  auto progress = merger.RunBatch(*resources_.data_client, partition, can_build && !is_paused);
+  const ClusterVersion version = GetActiveVersion(resources_);
+  auto progress =
+      merger.RunBatch(*resources_.data_client, partition, can_build && !is_paused, version);
   if (progress.ok() && !is_paused && !progress->has_more) view.build_pauses.erase(partition);
   if (!LacksMemory(progress.status())) return progress;
   if (!is_paused) {
@@ -227,7 +236,7 @@ StatusOr<execution::ViewMerger::Progress> ViewMaintainer::RunBatch(
     pause.duration = std::clamp(2 * pause.duration, kMinBuildPause, kMaxBuildPause);
     pause.end_time = clock.GetMonotonicTime() + pause.duration;
   } else if (GetReservedMemory() < GetMemoryBudget() / 2 &&
-             resources_.transport->GetClusterVersion() >= cluster_version::kSafetyFixes) {
+             version >= cluster_version::kSafetyFixes) {
     // Neither a build nor other statements have taken the memory.
     TL_RETURN_IF_ERROR(merger.RestartBuild(*resources_.data_client, partition));
     spdlog::warn("A materialized view is built again in partition {}: {:?}", partition,

@@ -17,7 +17,7 @@
 namespace twinleaf::ddl {
 
 // One batch of BUILD_VIEW. Must be called on a fiber.
-Status BuildView(access::DataClient& client, const catalog::TablePointer& table,
+Status BuildView(const Resources& resources, const catalog::TablePointer& table,
                  catalog::StorageId view_id, execution::TablePosition& position);
 
 // Merges the logs of the materialized views in the partitions of one job thread, and builds the

@@ -1,6 +1,9 @@
 #include "execution/views/view_delta.h"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <utility>
 
@@ -21,6 +24,19 @@ constexpr size_t kFilterBitIndex = plan::ViewDefinition::kMaxMeasureCount;
 constexpr size_t kFirstKeyBitIndex = kFilterBitIndex + 1;
 // The memory of a group, measure or value beyond its strings.
 constexpr size_t kElementOverhead = 96;
+// A part of the stored format. The row store keeps some keys in memory, so they must be short.
+constexpr size_t kMaxValueKeySize = 4096;
+
+// Returns the part of a value's key by which the stored value counts are ordered.
+std::string_view GetOrderedPart(std::string_view value_key) {
+  return value_key.substr(0, kMaxValueKeySize);
+}
+
+std::string ShortenValueKey(std::string_view value_key) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(value_key.data()), value_key.size(), digest.data());
+  return std::string(GetOrderedPart(value_key)).append(digest.begin(), digest.end());
+}
 
 // Values such as 'a' and 'A' have equal key parts. They must be counted separately, because a query
 // can tell them apart, and must not return the one that no row has any more.
@@ -226,26 +242,38 @@ Status ViewDelta::UpdateExtremum(std::string_view key, size_t measure_index,
   std::string best_key;
   TL_RETURN_IF_ERROR(RunStep(&host_, EstimateKeyCost(extremum),
                              [&] { best_key = EncodeValueKey(measure_index, extremum); }));
+  const auto add_candidate = [&](const std::string& value_key, const Value& value) {
+    if (!extremum.is_null() && (value_key < best_key) != is_minimum) return;
+    best_key = value_key;
+    extremum = value;
+  };
   if (get_change(best_key) < 0) {
     const std::string prefix = MakeValuePrefix(key, measure_index);
     // It starts at the old extremum, because many deleted entries can lie beyond that.
+    const std::string start_key = prefix + std::string(GetOrderedPart(best_key));
     const std::unique_ptr<Cursor> cursor =
-        partition_.Scan(is_minimum ? KeyRange{prefix + best_key, GetPrefixSuccessor(prefix)}
-                                   : KeyRange{prefix, prefix + best_key + '\0'},
+        partition_.Scan(is_minimum ? KeyRange{start_key, GetPrefixSuccessor(prefix)}
+                                   : KeyRange{prefix, GetPrefixSuccessor(start_key)},
                         direction);
     extremum.SetNull();
-    while (extremum.is_null() && cursor->Next()) {
-      best_key = cursor->key().substr(prefix.size());
+    Value value;
+    // All long values with the same ordered part are compared.
+    while ((extremum.is_null() || best_key.size() > kMaxValueKeySize) && cursor->Next()) {
+      std::string value_key(cursor->key().substr(prefix.size()));
+      if (!extremum.is_null() && GetOrderedPart(value_key) != GetOrderedPart(best_key)) break;
       ByteReader reader(cursor->value());
-      if (static_cast<int64_t>(reader.ReadVarint()) > -get_change(best_key))
-        ReadValue(reader, &extremum);
+      const auto count = static_cast<int64_t>(reader.ReadVarint());
+      ReadValue(reader, &value);
+      if (value_key.size() > kMaxValueKeySize) {
+        TL_RETURN_IF_ERROR(RunStep(&host_, EstimateKeyCost(value),
+                                   [&] { value_key = EncodeValueKey(measure_index, value); }));
+      }
+      if (count > -get_change(value_key)) add_candidate(value_key, value);
     }
     TL_RETURN_IF_ERROR(cursor->status());
   }
   for (const auto& [value_key, delta] : values) {
-    if (delta.count < 0 || (!extremum.is_null() && (value_key < best_key) != is_minimum)) continue;
-    best_key = value_key;
-    extremum = delta.value;
+    if (delta.count > 0) add_candidate(value_key, delta.value);
   }
   return OkStatus();
 }
@@ -272,7 +300,7 @@ Status ViewDelta::VisitGroups(const KeyRange& range, GroupVisitor visit) const {
   return cursor->status();
 }
 
-Status ViewDelta::VisitWrites(WriteVisitor visit) const {
+Status ViewDelta::VisitWrites(ClusterVersion version, WriteVisitor visit) const {
   TL_CHECK(reads_stored_groups_);
   for (const auto& [key, delta] : groups_) {
     ViewGroup group = MakeEmptyGroup();
@@ -282,19 +310,26 @@ Status ViewDelta::VisitWrites(WriteVisitor visit) const {
     if (value != delta.stored_group) TL_RETURN_IF_ERROR(visit(key, value));
     for (size_t i = 0; i < delta.values.size(); ++i) {
       if (delta.values[i].empty()) continue;
-      TL_RETURN_IF_ERROR(VisitValueWrites(MakeValuePrefix(key, i), delta.values[i], visit));
+      TL_RETURN_IF_ERROR(
+          VisitValueWrites(MakeValuePrefix(key, i), delta.values[i], version, visit));
     }
   }
   return OkStatus();
 }
 
 Status ViewDelta::VisitValueWrites(const std::string& prefix, const ValueDeltas& values,
-                                   WriteVisitor visit) const {
+                                   ClusterVersion version, WriteVisitor visit) const {
   std::string key;
   std::string bytes;
   for (const auto& [value_key, delta] : values) {
     key.assign(prefix).append(value_key);
-    TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &bytes));
+    TL_ASSIGN_OR_RETURN(bool exists, partition_.Get(key, &bytes));
+    // A long value keeps the form of key under which it was first stored.
+    if (!exists && value_key.size() > kMaxValueKeySize) {
+      std::string short_key = prefix + ShortenValueKey(value_key);
+      TL_ASSIGN_OR_RETURN(exists, partition_.Get(short_key, &bytes));
+      if (exists || version >= cluster_version::kSafetyFixes) key = std::move(short_key);
+    }
     const int64_t count =
         delta.count + (exists ? static_cast<int64_t>(ByteReader(bytes).ReadVarint()) : 0);
     if (count < 0) return MakeInconsistencyError();

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "access/program.h"
+#include "base/cluster_version.h"
 #include "execution/views/view_format.h"
 
 namespace twinleaf::execution {
@@ -47,8 +48,8 @@ class ViewDelta final : private expression::EvaluationHost {
   // Visits the groups that have rows after the delta and whose stored keys are in `range`.
   Status VisitGroups(const KeyRange& range, GroupVisitor visit) const;
 
-  // Visits the writes that apply the delta to the stored entries.
-  Status VisitWrites(WriteVisitor visit) const;
+  // Visits the writes that apply the delta to the stored entries. `version` is the active one.
+  Status VisitWrites(ClusterVersion version, WriteVisitor visit) const;
 
  private:
   struct ValueDelta {
@@ -81,7 +82,7 @@ class ViewDelta final : private expression::EvaluationHost {
   Status UpdateExtremum(std::string_view key, size_t measure_index, const ValueDeltas& values,
                         ScanDirection direction, Value& extremum) const;
   Status VisitValueWrites(const std::string& prefix, const ValueDeltas& values,
-                          WriteVisitor visit) const;
+                          ClusterVersion version, WriteVisitor visit) const;
   std::string MakeValuePrefix(std::string_view group_key, size_t measure_index) const;
   std::string EncodeValueKey(size_t measure_index, const Value& value) const;
   Status MakeInconsistencyError() const;

@@ -38,7 +38,7 @@ constexpr size_t kBatchCopyCount = 3;
 enum class Role : uint8_t { kRead, kWrite, kStatus };
 
 // The arguments are `can_build` and, only from cluster_version::kSafetyFixes on, whether to discard
-// the groups.
+// the groups. The presence of the second allows the stored forms of that version.
 class MergeReadProgram final : public access::LoadedProgram {
  public:
   explicit MergeReadProgram(plan::ViewDefinition definition) : definition_(std::move(definition)) {}
@@ -48,20 +48,23 @@ class MergeReadProgram final : public access::LoadedProgram {
                         ViewHeader::Read(context.GetPartition(0), definition_.view()));
     ByteReader arguments(context.GetSharedArguments());
     const bool can_build = arguments.ReadBool();
-    if (!arguments.empty() && arguments.ReadBool()) {
+    const bool has_safety_fixes = !arguments.empty();
+    if (has_safety_fixes && arguments.ReadBool()) {
       WriteRestart(header, &context.GetOutput());
       return OkStatus();
     }
+    const ClusterVersion version =
+        has_safety_fixes ? cluster_version::kSafetyFixes : cluster_version::kBaseline;
     for (uint64_t max_entry_count = UINT64_MAX;;) {
       TL_ASSIGN_OR_RETURN(const bool has_batch,
-                          TryWriteBatch(header, can_build, max_entry_count, context));
+                          TryWriteBatch(header, can_build, version, max_entry_count, context));
       if (has_batch) return OkStatus();
     }
   }
 
  private:
   // Returns false, without output, if the batch is too large, and then lowers `max_entry_count`.
-  StatusOr<bool> TryWriteBatch(const ViewHeader& old_header, bool can_build,
+  StatusOr<bool> TryWriteBatch(const ViewHeader& old_header, bool can_build, ClusterVersion version,
                                uint64_t& max_entry_count, access::ProgramContext& context) const {
     ViewHeader header = old_header;
     ProgramEvaluationHost host(context);
@@ -121,10 +124,11 @@ class MergeReadProgram final : public access::LoadedProgram {
     if (progress.entry_count == 0 && !builds) return true;
     WriteHeader(header, change_keys, &context.GetOutput());
     context.GetOutput() += deletions;
-    TL_RETURN_IF_ERROR(delta.VisitWrites([&](std::string_view key, std::string_view value) {
-      AppendWrite(key, value, &context.GetOutput());
-      return context.FlushOutputIfFull();
-    }));
+    TL_RETURN_IF_ERROR(
+        delta.VisitWrites(version, [&](std::string_view key, std::string_view value) {
+          AppendWrite(key, value, &context.GetOutput());
+          return context.FlushOutputIfFull();
+        }));
     return true;
   }
 
@@ -315,9 +319,11 @@ ViewMerger::ViewMerger(const plan::ViewDefinition& definition)
       write_program_(MakeProgram(definition, Role::kWrite)) {}
 
 StatusOr<ViewMerger::Progress> ViewMerger::RunBatch(access::DataClient& client,
-                                                    PartitionId partition, bool can_build) const {
+                                                    PartitionId partition, bool can_build,
+                                                    ClusterVersion version) const {
   std::string arguments;
   ByteWriter(&arguments).WriteBool(can_build);
+  if (version >= cluster_version::kSafetyFixes) ByteWriter(&arguments).WriteBool(false);
   return CallPrograms(client, partition, arguments);
 }
 

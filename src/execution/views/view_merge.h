@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "access/data_session.h"
+#include "base/cluster_version.h"
 #include "execution/call_channel.h"
 #include "plan/view_definition.h"
 
@@ -23,10 +24,10 @@ class ViewMerger {
 
   explicit ViewMerger(const plan::ViewDefinition& definition);
 
-  // `can_build` requires that the table versions without the view have been fenced. Must be called
-  // on a fiber.
-  StatusOr<Progress> RunBatch(access::DataClient& client, PartitionId partition,
-                              bool can_build) const;
+  // `can_build` requires that the table versions without the view have been fenced. `version` is
+  // the active one. Must be called on a fiber.
+  StatusOr<Progress> RunBatch(access::DataClient& client, PartitionId partition, bool can_build,
+                              ClusterVersion version) const;
 
   // Discards the groups of `partition`, so that queries read its rows and batches drop its log
   // entries unevaluated until it is built again. It does nothing if another batch overtakes it.

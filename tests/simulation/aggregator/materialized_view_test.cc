@@ -322,5 +322,39 @@ TEST_F(MaterializedViewTest, MergesShortEntriesOfLargeRowsInSmallBatches) {
   EXPECT_EQ(Query("SELECT SUM(total) FROM sizes"), "20000100");
 }
 
+TEST_F(MaterializedViewTest, LongExtremaHaveShortKeysAndStayExact) {
+  constexpr std::string_view kQuery = "SELECT MD5(MIN(body)), MD5(MAX(body)) FROM items";
+  Execute("DROP MATERIALIZED VIEW totals");
+  Execute("DROP TABLE items");
+  Execute(
+      "CREATE TABLE items (owner INT, id INT, body TEXT, PRIMARY KEY (owner, id), SHARD KEY "
+      "(owner))");
+  // Texts differ before or after a long common part, or are short. Some occur twice.
+  Execute(
+      "INSERT INTO items SELECT 1, n, CONCAT(n % 3, REPEAT('x', IF(n % 5, 5000, 5)), n * 7 % 11) "
+      "FROM numbers WHERE n <= 40");
+  Execute(
+      "CREATE MATERIALIZED VIEW extrema AS SELECT MIN(body) AS lowest, MAX(body) AS highest FROM "
+      "items");
+  size_t max_key_size = 0;
+  const auto read_keys = [&](access::DataClient& client) -> Status {
+    for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
+      TL_ASSIGN_OR_RETURN(const auto entries, simulation::ReadStoredEntries(client, id));
+      for (const auto& [key, value] : entries) max_key_size = std::max(max_key_size, key.size());
+    }
+    return OkStatus();
+  };
+  ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), read_keys), OkStatus());
+  EXPECT_LT(max_key_size, 4200);
+  for (int i = 0; i < 36; ++i) {
+    Execute(
+        fmt::format("DELETE FROM items ORDER BY body {}, id LIMIT 1", i % 2 == 0 ? "ASC" : "DESC"));
+    ExpectExactAnswer(kQuery);
+    if (i % 3 == 0) WaitForMerge();
+  }
+  WaitForMerge();
+  EXPECT_EQ(CountReadRows(kQuery), 1);
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
