@@ -194,7 +194,7 @@ void WriteColumnValue(const Value& value, const DataType& type, ByteWriter& writ
     case TypeId::kDouble:
       return writer.WriteFixed(value.GetDouble());
     case TypeId::kJson: {
-      const std::string document = EncodeBinaryJson(GetJsonDocument(value));
+      const std::string document = EncodeBinaryJson(value);
       writer.WriteFixed<uint32_t>(document.size());
       return writer.WriteRaw(document);
     }

@@ -12,6 +12,7 @@
 #include "binlog/column_encoding.h"
 #include "binlog/event.h"
 #include "mysql/constants.h"
+#include "types/json_visitor.h"
 
 namespace twinleaf::binlog {
 namespace {
@@ -22,8 +23,6 @@ struct EncodedValue {
   JsonTag tag{};
   std::string bytes;
 };
-
-EncodedValue EncodeValue(const JsonDocument& document);
 
 EncodedValue EncodeScalar(JsonTag tag, uint64_t bits, size_t size) {
   EncodedValue value{tag};
@@ -69,54 +68,78 @@ FieldType WriteSqlScalar(JsonSqlType type, const std::string& text, ByteWriter& 
   return type == JsonSqlType::kDateTime ? FieldType::kDateTime : FieldType::kTimestamp;
 }
 
-EncodedValue EncodeContainer(const JsonDocument& document) {
-  std::vector<std::string_view> keys;
-  std::vector<EncodedValue> values;
-  for (auto element = document.begin(); element != document.end(); ++element) {
-    if (document.is_object()) keys.push_back(element.key());
-    values.push_back(EncodeValue(*element));
-  }
-  size_t offset_size = 2;
-  const auto get_header_size = [&] {
-    return 2 * offset_size + keys.size() * (offset_size + 2) + values.size() * (1 + offset_size);
-  };
-  const auto compute_size = [&] {
-    size_t size = get_header_size();
-    for (const std::string_view key : keys) size += key.size();
-    for (const auto& [tag, bytes] : values) size += IsInlined(tag, offset_size) ? 0 : bytes.size();
-    return size;
-  };
-  EncodedValue container{document.is_object() ? JsonTag::kSmallObject : JsonTag::kSmallArray};
-  if (compute_size() > UINT16_MAX) {
-    offset_size = 4;
-    container.tag = document.is_object() ? JsonTag::kLargeObject : JsonTag::kLargeArray;
-  }
-  ByteWriter writer(&container.bytes);
-  WriteLittleEndian(values.size(), offset_size, writer);
-  WriteLittleEndian(compute_size(), offset_size, writer);
-  std::string payload;
-  const auto add_payload = [&](std::string_view bytes) {
-    WriteLittleEndian(get_header_size() + payload.size(), offset_size, writer);
-    payload.append(bytes);
-  };
-  for (const std::string_view key : keys) {
-    add_payload(key);
-    writer.WriteFixed<uint16_t>(key.size());
-  }
-  for (const auto& [tag, bytes] : values) {
-    writer.WriteFixed(tag);
-    if (IsInlined(tag, offset_size)) {
-      container.bytes.append(bytes).append(offset_size - bytes.size(), '\0');
-    } else {
-      add_payload(bytes);
-    }
-  }
-  container.bytes.append(payload);
-  return container;
-}
+// Collects the elements of an array or an object in a compact form.
+class ContainerBuilder {
+ public:
+  explicit ContainerBuilder(bool is_object) : is_object_(is_object) {}
 
+  void AddKey(std::string_view key) {
+    ByteWriter(&keys_).WriteString(key);
+    small_payload_size_ += key.size();
+    large_payload_size_ += key.size();
+  }
+
+  void AddValue(const EncodedValue& value) {
+    ByteWriter writer(&values_);
+    writer.WriteFixed(value.tag);
+    writer.WriteString(value.bytes);
+    ++count_;
+    if (!IsInlined(value.tag, 2)) small_payload_size_ += value.bytes.size();
+    if (!IsInlined(value.tag, 4)) large_payload_size_ += value.bytes.size();
+  }
+
+  EncodedValue Encode() const {
+    const bool is_large = GetHeaderSize(2) + small_payload_size_ > UINT16_MAX;
+    const size_t offset_size = is_large ? 4 : 2;
+    const size_t header_size = GetHeaderSize(offset_size);
+    const size_t size = header_size + (is_large ? large_payload_size_ : small_payload_size_);
+    EncodedValue container{is_object_ ? JsonTag::kSmallObject : JsonTag::kSmallArray};
+    if (is_large) container.tag = is_object_ ? JsonTag::kLargeObject : JsonTag::kLargeArray;
+    container.bytes.reserve(size + sizeof(JsonTag));
+    ByteWriter writer(&container.bytes);
+    WriteLittleEndian(count_, offset_size, writer);
+    WriteLittleEndian(size, offset_size, writer);
+    std::string payload;
+    payload.reserve(size - header_size);
+    const auto add_payload = [&](std::string_view bytes) {
+      WriteLittleEndian(header_size + payload.size(), offset_size, writer);
+      payload.append(bytes);
+    };
+    for (ByteReader reader(keys_); !reader.empty();) {
+      const std::string_view key = reader.ReadString();
+      add_payload(key);
+      writer.WriteFixed<uint16_t>(key.size());
+    }
+    for (ByteReader reader(values_); !reader.empty();) {
+      const auto tag = reader.ReadFixed<JsonTag>();
+      const std::string_view bytes = reader.ReadString();
+      writer.WriteFixed(tag);
+      if (IsInlined(tag, offset_size)) {
+        container.bytes.append(bytes).append(offset_size - bytes.size(), '\0');
+      } else {
+        add_payload(bytes);
+      }
+    }
+    container.bytes.append(payload);
+    return container;
+  }
+
+ private:
+  size_t GetHeaderSize(size_t offset_size) const {
+    return 2 * offset_size + count_ * (1 + offset_size + (is_object_ ? offset_size + 2 : 0));
+  }
+
+  bool is_object_;
+  size_t count_ = 0;
+  std::string keys_;    // Each after its size.
+  std::string values_;  // Each after its tag and size.
+  // With offsets of 2 and of 4 bytes.
+  size_t small_payload_size_ = 0;
+  size_t large_payload_size_ = 0;
+};
+
+// `document` is no container.
 EncodedValue EncodeValue(const JsonDocument& document) {
-  if (document.is_structured()) return EncodeContainer(document);
   if (document.is_null()) return EncodeScalar(JsonTag::kLiteral, 0, 1);
   if (document.is_boolean())
     return EncodeScalar(JsonTag::kLiteral, document.get<bool>() ? 1 : 2, 1);
@@ -136,11 +159,35 @@ EncodedValue EncodeValue(const JsonDocument& document) {
   return value;
 }
 
+class DocumentEncoder final : public JsonVisitor {
+ public:
+  void BeginContainer(bool is_object) override { containers_.emplace_back(is_object); }
+  void EndContainer() override {
+    EncodedValue value = containers_.back().Encode();
+    containers_.pop_back();
+    AddValue(std::move(value));
+  }
+  void VisitKey(std::string_view key) override { containers_.back().AddKey(key); }
+  void VisitScalar(const JsonDocument& scalar) override { AddValue(EncodeValue(scalar)); }
+
+  EncodedValue TakeResult() { return std::move(result_); }
+
+ private:
+  void AddValue(EncodedValue value) {
+    if (!containers_.empty()) return containers_.back().AddValue(value);
+    result_ = std::move(value);
+  }
+
+  std::vector<ContainerBuilder> containers_;  // Those that are open.
+  EncodedValue result_;
+};
+
 }  // namespace
 
-std::string EncodeBinaryJson(const JsonDocument& document) {
-  EncodedValue value = EncodeValue(document);
-  return static_cast<char>(value.tag) + std::move(value.bytes);
+std::string EncodeBinaryJson(const Value& value) {
+  DocumentEncoder encoder;
+  EncodedValue result = VisitJson(value, encoder) ? encoder.TakeResult() : EncodeValue(nullptr);
+  return static_cast<char>(result.tag) + std::move(result.bytes);
 }
 
 }  // namespace twinleaf::binlog

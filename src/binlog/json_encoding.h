@@ -32,7 +32,8 @@ inline bool IsInlined(JsonTag tag, size_t offset_size) {
          tag <= (offset_size == 2 ? JsonTag::kUint16 : JsonTag::kUint32);
 }
 
-std::string EncodeBinaryJson(const JsonDocument& document);
+// `value` is a kJson value. It needs memory of about twice the size of the result.
+std::string EncodeBinaryJson(const Value& value);
 
 }  // namespace twinleaf::binlog
 

@@ -9,6 +9,7 @@
 #include "base/interruption.h"
 #include "types/conversion.h"
 #include "types/format.h"
+#include "types/json_visitor.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf {
@@ -123,11 +124,7 @@ class TextParser : public nlohmann::detail::json_sax_dom_parser<JsonDocument> {
     return AddSqlScalar(text, marker_count == 1 ? DetectSqlType(text) : JsonSqlType::kTimestamp);
   }
 
- private:
-  bool AddSqlScalar(std::string_view text, JsonSqlType type) {
-    return binary(MakeSqlScalar(text, type).get_binary());
-  }
-
+ protected:
   // Advances `remaining_` past its first string or number, and returns the number of its markers.
   size_t SkipScalar() {
     if (remaining_.empty()) return 0;
@@ -144,11 +141,66 @@ class TextParser : public nlohmann::detail::json_sax_dom_parser<JsonDocument> {
     return marker_count;
   }
 
+ private:
+  bool AddSqlScalar(std::string_view text, JsonSqlType type) {
+    return binary(MakeSqlScalar(text, type).get_binary());
+  }
+
   bool is_normalized_;
   int depth_ = 0;
   // The text after the last reported scalar, or empty if the document has no marker. The base
   // parser does not report whitespace.
   std::string_view remaining_;
+};
+
+// Parses normalized text. It opens no container in its base, which therefore stores each scalar as
+// the whole result.
+class VisitingParser : public TextParser {
+ public:
+  VisitingParser(std::string_view text, JsonDocument& scalar, JsonVisitor& visitor)
+      : TextParser(text, /*is_normalized=*/true, scalar), scalar_(scalar), visitor_(visitor) {}
+
+  bool start_array(size_t /*size*/) {
+    visitor_.BeginContainer(/*is_object=*/false);
+    return true;
+  }
+  bool start_object(size_t /*size*/) {
+    visitor_.BeginContainer(/*is_object=*/true);
+    return true;
+  }
+  bool end_array() {
+    visitor_.EndContainer();
+    return true;
+  }
+  bool end_object() { return end_array(); }
+
+  bool key(std::string& text) {
+    SkipScalar();
+    visitor_.VisitKey(text);
+    return true;
+  }
+
+  bool null() { return TextParser::null() && VisitScalar(); }
+  bool boolean(bool value) { return TextParser::boolean(value) && VisitScalar(); }
+  bool number_integer(int64_t number) {
+    return TextParser::number_integer(number) && VisitScalar();
+  }
+  bool number_unsigned(uint64_t number) {
+    return TextParser::number_unsigned(number) && VisitScalar();
+  }
+  bool number_float(double number, const std::string& text) {
+    return TextParser::number_float(number, text) && VisitScalar();
+  }
+  bool string(std::string& text) { return TextParser::string(text) && VisitScalar(); }
+
+ private:
+  bool VisitScalar() {
+    visitor_.VisitScalar(scalar_);
+    return true;
+  }
+
+  const JsonDocument& scalar_;
+  JsonVisitor& visitor_;
 };
 
 // An input adapter of the JSON library, which ends early once the running step is interrupted.
@@ -306,6 +358,13 @@ StatusOr<JsonDocument> ParseJson(std::string_view text) {
 
 JsonDocument GetJsonDocument(const Value& value, bool is_interruptible) {
   return ParseText(value.GetString(), /*is_normalized=*/true, is_interruptible).value_or(nullptr);
+}
+
+bool VisitJson(const Value& value, JsonVisitor& visitor) {
+  JsonDocument scalar;
+  VisitingParser parser(value.GetString(), scalar, visitor);
+  return nlohmann::detail::parser<JsonDocument, InterruptibleInput>({value.GetString()})
+      .sax_parse(&parser);
 }
 
 StatusOr<Value> MakeJsonValue(const JsonDocument& document) {

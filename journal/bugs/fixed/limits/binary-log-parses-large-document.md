@@ -1,0 +1,15 @@
+# One JSON document took each aggregator past its memory limit
+
+**Found by** an independent model-run test of crashes and stalls.
+
+**Symptom.** With the binary log on and a memory limit of 256 MiB, an array of 7.6 MB ended each aggregator that took over the
+index of the log.
+
+**Cause.** The encoder parsed the whole document, and kept 40 more bytes for each element.
+
+**Fix.** It encodes the normalized text as the parser reports it, and keeps elements in a packed form. The bytes of the events are
+the same.
+
+**Cost.** None. A document is still encoded in one step on the event loop, and outside the memory budget.
+
+**Tests.** `test_position_after_a_document_of_many_elements_needs_little_memory`.
