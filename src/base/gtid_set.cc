@@ -142,6 +142,17 @@ void GtidSet::SubtractSet(const GtidSet& other) {
   for (const auto& [start, last] : other.ranges_) RemoveRange(start.first, start.second, last);
 }
 
+void GtidSet::RetainServersOf(const GtidSet& other) {
+  std::erase_if(ranges_,
+                [&](const auto& range) { return other.GetLastNumber(range.first.first) == 0; });
+}
+
+std::set<std::string> GtidSet::ListUuids() const {
+  std::set<std::string> uuids;
+  for (const auto& [start, last] : ranges_) uuids.insert(start.first);
+  return uuids;
+}
+
 bool GtidSet::Contains(const std::string& uuid, uint64_t number) const {
   auto range = ranges_.upper_bound({uuid, number});
   if (range == ranges_.begin()) return false;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -30,12 +31,15 @@ class GtidSet {
   void AddRange(const std::string& uuid, uint64_t first, uint64_t last);
   void AddSet(const GtidSet& other);
   void SubtractSet(const GtidSet& other);
+  // Removes the GTIDs whose UUID does not occur in `other`.
+  void RetainServersOf(const GtidSet& other);
 
   bool Contains(const std::string& uuid, uint64_t number) const;
   // Returns the lowest number of `uuid` that the set lacks.
   uint64_t FindFirstMissingNumber(const std::string& uuid) const;
   // Returns zero if the set has no number of `uuid`.
   uint64_t GetLastNumber(const std::string& uuid) const;
+  std::set<std::string> ListUuids() const;
   bool operator==(const GtidSet&) const = default;
   bool empty() const { return ranges_.empty(); }
 

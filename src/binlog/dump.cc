@@ -59,7 +59,8 @@ class DumpVisitor final : public FileVisitor {
     }
     offset_ = end_offset;
     if (is_skipping_) return OkStatus();
-    return SendEvent({.time = GetCommitTime(timestamp), .end_offset = end_offset}, event);
+    return SendEvent(
+        {.time = event.time.value_or(GetCommitTime(timestamp)), .end_offset = end_offset}, event);
   }
 
   Status VisitProgress(const ResumePoint& point, const FilePosition& position) override {
@@ -122,9 +123,23 @@ class DumpVisitor final : public FileVisitor {
   MonotonicTime last_event_time_;
 };
 
+// The changes between two activations are in neither log, so a client needs a later snapshot.
+Status CheckIsNotPositionOfEarlierLog(const Stream& stream, const GtidSet& known_gtids) {
+  if (known_gtids.GetLastNumber(stream.uuid()) != 0) return OkStatus();
+  for (const std::string& uuid : known_gtids.ListUuids()) {
+    if (!stream.IsUuidOfEarlierLog(uuid)) continue;
+    return MakeError(errors::kBinaryLogUnreadable,
+                     "The replica has GTIDs of {}, a binary log that has been turned off, and none "
+                     "of the current log {}. Reset its GTIDs, and load a new snapshot",
+                     FormatUuid(uuid), FormatUuid(stream.uuid()));
+  }
+  return OkStatus();
+}
+
 StatusOr<FileStart> FindFirstFile(const ReaderContext& context, const Stream& stream,
                                   const DumpRequest& request) {
   if (request.known_gtids && request.file_name.empty()) {
+    TL_RETURN_IF_ERROR(CheckIsNotPositionOfEarlierLog(stream, *request.known_gtids));
     const uint64_t number = request.known_gtids->FindFirstMissingNumber(stream.uuid());
     TL_ASSIGN_OR_RETURN(const std::optional<FileStart> file,
                         FindFile(context, stream, UINT64_MAX, [number](const FileStart& candidate) {

@@ -4,8 +4,6 @@
 
 #include <chrono>
 
-#include "mysql/constants.h"
-
 namespace twinleaf::binlog {
 namespace {
 
@@ -18,17 +16,19 @@ constexpr uint8_t kPostHeaderSizes[] = {0,  13, 0,  8,  0,  0,  0, 0,  4,  0, 4,
 constexpr std::string_view kWriterVersion = "8.0.36-Twinleaf";
 constexpr uint32_t kWriterVersionNumber = 80036;
 
-std::string EncodeStatusVariables() {
+std::string EncodeStatusVariables(const QuerySettings& settings) {
   std::string bytes;
   ByteWriter writer(&bytes);
   writer.WriteFixed(StatusVariable::kFlags);
   writer.WriteFixed(kQuerySkipsForeignKeys);
   writer.WriteFixed(StatusVariable::kSqlMode);
-  writer.WriteFixed<uint64_t>(0);
+  writer.WriteFixed(settings.sql_mode_flags);
   writer.WriteFixed(StatusVariable::kCharacterSets);  // Of the client, connection and server.
-  for (int i = 0; i < 3; ++i) writer.WriteFixed(mysql::kDefaultCollationId);
+  writer.WriteFixed(mysql::kDefaultCollationId);
+  writer.WriteFixed(settings.connection_collation_id);
+  writer.WriteFixed(mysql::kDefaultCollationId);
   writer.WriteFixed(StatusVariable::kTimeZone);
-  writer.WriteString("+00:00");
+  writer.WriteString(settings.time_zone);
   writer.WriteFixed(StatusVariable::kExplicitDefaultsForTimestamp);
   writer.WriteBool(true);
   writer.WriteFixed(StatusVariable::kDefaultUtf8mb4Collation);
@@ -105,15 +105,16 @@ Event MakeRotateEvent(std::string_view file_name, uint64_t offset) {
   return event;
 }
 
-Event MakeQueryEvent(std::string_view database, std::string_view statement) {
-  static const auto* variables = new std::string(EncodeStatusVariables());
-  Event event{EventType::kQuery};
+Event MakeQueryEvent(std::string_view database, std::string_view statement,
+                     const QuerySettings& settings) {
+  const std::string variables = EncodeStatusVariables(settings);
+  Event event{.type = EventType::kQuery, .time = settings.time};
   ByteWriter writer(&event.body);
   writer.WriteFixed<uint64_t>(0);  // The connection id and the duration.
   writer.WriteFixed<uint8_t>(database.size());
   writer.WriteFixed<uint16_t>(0);  // The error code.
-  writer.WriteFixed<uint16_t>(variables->size());
-  event.body.append(*variables).append(database).append(1, '\0').append(statement);
+  writer.WriteFixed<uint16_t>(variables.size());
+  event.body.append(variables).append(database).append(1, '\0').append(statement);
   return event;
 }
 

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "mysql/constants.h"
 
 // The events of MySQL's binary log format, version 4, with CRC32 checksums.
 namespace twinleaf::binlog {
@@ -44,12 +46,29 @@ enum class StatusVariable : uint8_t {
   kUpdatedDatabases = 12,
   kMicroseconds = 13,
   kExplicitDefaultsForTimestamp = 16,
+  kSchemaChangeXid = 17,
   kDefaultUtf8mb4Collation = 18,
+};
+
+// The optional fields of a kTableMap event.
+enum class MetadataField : uint8_t {
+  kSignedness = 1,
+  kDefaultCollation = 2,
+  kColumnCollations = 3,
+  kColumnNames = 4,
+  kSetMembers = 5,
+  kEnumMembers = 6,
+  kPrimaryKey = 8,
+  kPrimaryKeyWithPrefixes = 9,
+  kMemberCollations = 11,
 };
 
 // The flags for foreign_key_checks = 0, of StatusVariable::kFlags and of a row event.
 inline constexpr uint32_t kQuerySkipsForeignKeys = 1U << 26;
 inline constexpr uint16_t kRowsSkipForeignKeys = 2;
+
+// NO_AUTO_VALUE_ON_ZERO in StatusVariable::kSqlMode.
+inline constexpr uint64_t kNoAutoValueOnZero = 1 << 19;
 
 inline constexpr size_t kEventHeaderSize = 19;
 inline constexpr size_t kChecksumSize = 4;
@@ -61,6 +80,7 @@ struct Event {
 
   EventType type{};
   std::string body;
+  std::optional<WallTime> time;  // Replaces the commit time in the header.
 };
 
 struct EventHeader {
@@ -89,8 +109,16 @@ void WritePackedString(std::string_view text, ByteWriter& writer);
 
 Event MakeFormatDescriptionEvent();
 Event MakeRotateEvent(std::string_view file_name, uint64_t offset);
-// The statement runs with utf8mb4, in UTC, without foreign key checks and with an empty sql_mode.
-Event MakeQueryEvent(std::string_view database, std::string_view statement);
+
+struct QuerySettings {
+  uint64_t sql_mode_flags = 0;
+  std::string time_zone = "+00:00";
+  uint16_t connection_collation_id = mysql::kDefaultCollationId;
+  std::optional<WallTime> time;  // The default is the commit time.
+};
+// The statement is in utf8mb4, and runs without foreign key checks.
+Event MakeQueryEvent(std::string_view database, std::string_view statement,
+                     const QuerySettings& settings = {});
 Event MakeCommitEvent(uint64_t transaction_id);
 
 using EventVisitor = absl::FunctionRef<Status(const Event&)>;

@@ -11,17 +11,6 @@ namespace {
 // MySQL's default of binlog_row_event_max_size.
 constexpr size_t kMaxEventImageSize = 8192;
 
-enum class MetadataField : uint8_t {
-  kSignedness = 1,
-  kColumnCollations = 3,
-  kColumnNames = 4,
-  kSetMembers = 5,
-  kEnumMembers = 6,
-  kPrimaryKey = 8,
-  kPrimaryKeyWithPrefixes = 9,
-  kMemberCollations = 11,
-};
-
 void WriteName(std::string_view name, ByteWriter& writer) {
   writer.WriteFixed<uint8_t>(name.size());
   writer.output()->append(name).push_back('\0');

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "base/cluster_version.h"
 #include "binlog/stream.h"
 #include "catalog/catalog.h"
 #include "topology/change_log.pb.h"
@@ -28,6 +29,10 @@ class SchemaHistory {
 
   const catalog::CatalogPointer& catalog() const { return catalog_; }
   uint64_t sequence_number() const { return last_applied_.sequence_number(); }
+  // Of the last change.
+  ClusterVersion GetClusterVersion() const {
+    return DecodeClusterVersion(last_applied_.cluster_version());
+  }
 
  private:
   StatusOr<topology::SchemaChange> ReadChange(const topology::SchemaChangeAddress& address) const;

@@ -14,6 +14,7 @@
 #include "sql/formatter.h"
 #include "types/format.h"
 #include "types/row_encoding.h"
+#include "types/utf8.h"
 
 namespace twinleaf::binlog {
 namespace {
@@ -42,8 +43,8 @@ Table RemoveDistribution(Table table) {
 }
 
 // The text names the collation, so it does not depend on the table's.
-std::string FormatColumn(const Column& column) {
-  return introspection::FormatColumn({}, column, {});
+std::string FormatColumn(const Column& column, TimeZone time_zone = {}) {
+  return introspection::FormatColumn({}, column, time_zone);
 }
 
 // Returns the visible column of `old_table` whose values `column` takes over.
@@ -67,11 +68,51 @@ std::optional<uint32_t> FindSourceColumn(const Table& old_table, const Table& ta
   return std::nullopt;
 }
 
+// The settings of a job on which the values that it has computed depend.
+struct ValueSettings {
+  TimeZone time_zone;
+  std::optional<WallTime> statement_time;
+};
+
+// `column` of `table` is generated, or has an expression as its default.
+bool MayUseTimeZone(const Table& table, const Column& column) {
+  const std::string text = ToLowerAscii(column.default_expression.value_or(""));
+  return column.type.id == TypeId::kTimestamp || text.find("unix") != std::string::npos ||
+         std::ranges::any_of(table.columns, [&](const Column& input) {
+           return input.type.id == TypeId::kTimestamp &&
+                  text.find(ToLowerAscii(QuoteIdentifier(input.name))) != std::string::npos;
+         });
+}
+
+// As in MySQL, the result has a time zone only if that is used: a replica may not know its name.
+ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
+  ValueSettings settings;
+  if (!old_table.change_settings) return settings;
+  for (const Column& column : table.columns) {
+    const std::optional<uint32_t> position = old_table.FindColumnById(column.id);
+    if (column.is_hidden || !position || !old_table.columns[*position].is_hidden) continue;
+    const std::optional<uint32_t> source = FindSourceColumn(old_table, table, column);
+    bool uses_time_zone = false;
+    if (source && !column.IsGenerated()) {
+      const TypeId old_type = old_table.columns[*source].type.id;
+      const bool uses_date = old_type == TypeId::kTime && column.type.HasDate();
+      if (uses_date) settings.statement_time = old_table.change_settings->statement_time;
+      uses_time_zone =
+          uses_date || (old_type == TypeId::kTimestamp) != (column.type.id == TypeId::kTimestamp);
+    } else if (column.IsGenerated() || column.HasExpressionDefault()) {
+      uses_time_zone = MayUseTimeZone(table, column);
+    }
+    if (uses_time_zone) settings.time_zone = old_table.change_settings->time_zone;
+  }
+  return settings;
+}
+
 // The clauses of up to three ALTER TABLE statements.
 class TableAlteration {
  public:
-  TableAlteration(const Table& old_table, const Table& new_table, bool ignores_constraints)
-      : old_(old_table), new_(new_table) {
+  TableAlteration(const Table& old_table, const Table& new_table, bool ignores_constraints,
+                  TimeZone time_zone)
+      : old_(old_table), new_(new_table), time_zone_(time_zone) {
     AddColumnClauses();
     const auto old_elements = introspection::ListTableElements(RemoveDistribution(old_));
     const auto new_elements = introspection::ListTableElements(RemoveDistribution(new_));
@@ -118,7 +159,8 @@ class TableAlteration {
         const bool has_moved = unplaced_positions.find(*source) != unplaced_positions.begin();
         if (has_moved || FormatColumn(old_column) != FormatColumn(column)) {
           main.push_back(fmt::format("CHANGE COLUMN {} {}{}", QuoteIdentifier(old_column.name),
-                                     FormatColumn(column), has_moved ? " " + position : ""));
+                                     FormatColumn(column, time_zone_),
+                                     has_moved ? " " + position : ""));
         }
         unplaced_positions.erase(*source);
       } else {
@@ -133,23 +175,24 @@ class TableAlteration {
     const bool can_read_clock = (column.HasExpressionDefault() && column.type.IsTemporal()) ||
                                 introspection::DescribeDefault(column, {}).kind ==
                                     introspection::DefaultDescription::Kind::kCurrentTime;
-    if (column.initial_value.empty() || !can_read_clock) return FormatColumn(column);
-    last.push_back("MODIFY COLUMN " + FormatColumn(column));
+    if (column.initial_value.empty() || !can_read_clock) return FormatColumn(column, time_zone_);
+    last.push_back("MODIFY COLUMN " + FormatColumn(column, time_zone_));
     Value value;
     ByteReader reader(column.initial_value);
     ReadValue(reader, &value);
     return fmt::format("{} {} NULL DEFAULT '{}'", QuoteIdentifier(column.name),
-                       FormatType(column.type), FormatValue(value, column.type));
+                       FormatType(column.type), FormatValue(value, column.type, time_zone_));
   }
 
   const Table& old_;
   const Table& new_;
+  const TimeZone time_zone_;  // Of the statements.
 };
 
 class StatementCollector {
  public:
-  StatementCollector(const Catalog& old_catalog, const Catalog& new_catalog)
-      : old_(old_catalog), new_(new_catalog) {}
+  StatementCollector(const Catalog& old_catalog, const Catalog& new_catalog, ClusterVersion version)
+      : old_(old_catalog), new_(new_catalog), version_(version) {}
 
   std::vector<SchemaStatement> CollectStatements() && {
     for (const auto& [name, database] : new_.databases()) AddDatabaseStatement(database);
@@ -157,8 +200,8 @@ class StatementCollector {
     std::vector<std::pair<TablePointer, TablePointer>> changed_tables;
     std::vector<TablePointer> created_tables;
     for (const auto& [id, table] : new_.tables()) {
-      const TablePointer old_table = FindVisibleTable(old_, id);
-      if (old_table == table || IsOmitted(table->database)) continue;
+      const TablePointer old_table = FindVisibleTable(old_, id, version_);
+      if (old_table == table || !IsVisible(new_, id)) continue;
       if (old_table == nullptr) {
         created_tables.push_back(table);
         continue;
@@ -179,8 +222,15 @@ class StatementCollector {
   }
 
  private:
-  void AddStatement(const std::string& database, std::string text) {
-    if (!IsOmitted(database)) statements_.push_back({database, std::move(text)});
+  bool HasSessionSettings() const { return version_ >= cluster_version::kSafetyFixes; }
+
+  bool IsVisible(const Catalog& catalog, TableId id) const {
+    return FindVisibleTable(catalog, id, version_) != nullptr;
+  }
+
+  void AddStatement(const std::string& database, std::string text, QuerySettings settings = {}) {
+    if (!IsOmitted(database))
+      statements_.push_back({database, std::move(text), std::move(settings)});
   }
 
   void AddDatabaseStatement(const catalog::Database& database) {
@@ -202,7 +252,7 @@ class StatementCollector {
       AddStatement(database.name, "DROP VIEW IF EXISTS " + QuoteIdentifier(name));
     }
     for (const auto& [name, table] : database.tables) {
-      if (new_.FindTable(table->id) != nullptr) continue;
+      if (new_.FindTable(table->id) != nullptr || !IsVisible(old_, table->id)) continue;
       AddStatement(database.name, "DROP TABLE " + QuoteIdentifier(name));
     }
   }
@@ -219,11 +269,17 @@ class StatementCollector {
                                      old_table.foreign_keys.size() == table.foreign_keys.size() &&
                                      introspection::ListTableElements(old_table).size() ==
                                          introspection::ListTableElements(table).size();
-    const TableAlteration alteration(old_table, table, ignores_constraints);
+    const ValueSettings values =
+        HasSessionSettings() ? GetValueSettings(old_table, table) : ValueSettings();
+    // If a job numbers rows, the log has them again. So a replica must keep any zero that it has.
+    QuerySettings settings{.sql_mode_flags = HasSessionSettings() ? kNoAutoValueOnZero : 0,
+                           .time = values.statement_time};
+    if (!values.time_zone.is_utc()) settings.time_zone = values.time_zone.GetName();
+    const TableAlteration alteration(old_table, table, ignores_constraints, values.time_zone);
     for (const Clauses* clauses : {&alteration.first, &alteration.main, &alteration.last}) {
       if (clauses->empty()) continue;
       AddStatement(old_table.database,
-                   fmt::format("ALTER TABLE {} {}", name, fmt::join(*clauses, ", ")));
+                   fmt::format("ALTER TABLE {} {}", name, fmt::join(*clauses, ", ")), settings);
     }
   }
 
@@ -246,10 +302,15 @@ class StatementCollector {
                  fmt::format("RENAME TABLE {}", fmt::join(clauses, ", ")));
   }
 
+  bool HaveSameStatement(const catalog::View& left, const catalog::View& right) const {
+    return left.query.text() == right.query.text() && left.column_names == right.column_names &&
+           (!HasSessionSettings() ||
+            (left.default_database == right.default_database && left.collation == right.collation));
+  }
+
   void AddViewStatement(const catalog::View& view) {
     const catalog::View* old_view = old_.FindView(view.database, view.name);
-    if ((old_view != nullptr && old_view->query.text() == view.query.text() &&
-         old_view->column_names == view.column_names) ||
+    if ((old_view != nullptr && HaveSameStatement(*old_view, view)) ||
         !added_views_.insert(&view).second) {
       return;
     }
@@ -258,16 +319,27 @@ class StatementCollector {
     }
     Clauses columns(view.column_names.size());
     std::ranges::transform(view.column_names, columns.begin(), QuoteIdentifier);
+    const bool uses_other_database = HasSessionSettings() && !IsOmitted(view.database) &&
+                                     view.default_database != view.database &&
+                                     !IsOmitted(view.default_database) &&
+                                     new_.FindDatabase(view.default_database) != nullptr;
+    QuerySettings settings;
+    if (HasSessionSettings() && view.collation) {
+      settings.connection_collation_id = GetMysqlId(*view.collation);
+    }
     // The log has no accounts, so a replica may lack the definer.
     AddStatement(
-        view.database,
+        uses_other_database ? view.default_database : view.database,
         fmt::format(
             "CREATE OR REPLACE DEFINER=`root`@`localhost` SQL SECURITY INVOKER VIEW {} ({}) AS {}",
-            QuoteIdentifier(view.name), fmt::join(columns, ","), view.query.text()));
+            uses_other_database ? QualifyName(view) : QuoteIdentifier(view.name),
+            fmt::join(columns, ","), view.query.text()),
+        settings);
   }
 
   const Catalog& old_;
   const Catalog& new_;
+  const ClusterVersion version_;
   std::vector<std::pair<TablePointer, TablePointer>> renames_;
   std::set<const catalog::View*> added_views_;
   std::vector<SchemaStatement> statements_;
@@ -275,9 +347,11 @@ class StatementCollector {
 
 }  // namespace
 
-TablePointer FindVisibleTable(const Catalog& catalog, TableId id) {
+TablePointer FindVisibleTable(const Catalog& catalog, TableId id, ClusterVersion version) {
   const TablePointer table = catalog.FindTable(id);
-  return table == nullptr || IsOmitted(table->database) ? nullptr : table;
+  if (table == nullptr || IsOmitted(table->database)) return nullptr;
+  return version >= cluster_version::kSafetyFixes && ddl::IsInternalName(table->name) ? nullptr
+                                                                                      : table;
 }
 
 std::optional<uint32_t> FindNumberedColumn(const Table& old_table, const Table& table) {
@@ -291,8 +365,9 @@ std::optional<uint32_t> FindNumberedColumn(const Table& old_table, const Table& 
 }
 
 std::vector<SchemaStatement> DescribeSchemaChange(const Catalog& old_catalog,
-                                                  const Catalog& new_catalog) {
-  return StatementCollector(old_catalog, new_catalog).CollectStatements();
+                                                  const Catalog& new_catalog,
+                                                  ClusterVersion version) {
+  return StatementCollector(old_catalog, new_catalog, version).CollectStatements();
 }
 
 }  // namespace twinleaf::binlog

@@ -65,6 +65,14 @@ uint32_t Stream::GetServerId() const {
   return kMinServerId + state_.id() % (kMinServerId / 2) + index_;
 }
 
+bool Stream::IsUuidOfEarlierLog(std::string_view uuid) const {
+  constexpr size_t kLogIdSize = 8;
+  constexpr size_t kClusterIdSize = 7;
+  const std::string_view own_uuid = uuid_;
+  return uuid.substr(0, kLogIdSize) != own_uuid.substr(0, kLogIdSize) &&
+         uuid.substr(kLogIdSize, kClusterIdSize) == own_uuid.substr(kLogIdSize, kClusterIdSize);
+}
+
 spill::ChunkSpiller ReaderContext::CreateSpiller() const {
   constexpr size_t kMinSpillThreshold = size_t{4} << 20;
   constexpr size_t kBudgetDivisor = 64;

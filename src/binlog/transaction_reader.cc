@@ -149,10 +149,14 @@ class TransactionReader {
   }
 
  private:
+  catalog::TablePointer FindLoggedTable(const catalog::Catalog& catalog, TableId id) const {
+    return FindVisibleTable(catalog, id, schema_.GetClusterVersion());
+  }
+
   void IndexTables() {
     tables_ = {};
     for (const auto& [id, table] : schema_.catalog()->tables()) {
-      if (FindVisibleTable(*schema_.catalog(), id) != nullptr) tables_.AddTable(table);
+      if (FindLoggedTable(*schema_.catalog(), id) != nullptr) tables_.AddTable(table);
     }
   }
 
@@ -223,16 +227,17 @@ class TransactionReader {
     TL_RETURN_IF_ERROR(schema_.ApplyAttempt(attempt));
     if (schema_.catalog() == old_catalog) return OkStatus();
     IndexTables();
-    for (const auto& [database, text] : DescribeSchemaChange(*old_catalog, *schema_.catalog())) {
-      TL_RETURN_IF_ERROR(EmitStatement(MakeQueryEvent(database, text)));
+    for (const auto& [database, text, settings] :
+         DescribeSchemaChange(*old_catalog, *schema_.catalog(), schema_.GetClusterVersion())) {
+      TL_RETURN_IF_ERROR(EmitStatement(MakeQueryEvent(database, text, settings)));
     }
     TL_RETURN_IF_ERROR(EmitNumberedRows(*old_catalog));
     // RESTORE fills its tables before it publishes them.
     TableSet published_tables;
     std::optional<TableId> first_id;
     for (const auto& [id, old_table] : old_catalog->tables()) {
-      const catalog::TablePointer table = FindVisibleTable(*schema_.catalog(), id);
-      if (table == nullptr || FindVisibleTable(*old_catalog, id) != nullptr) continue;
+      const catalog::TablePointer table = FindLoggedTable(*schema_.catalog(), id);
+      if (table == nullptr || FindLoggedTable(*old_catalog, id) != nullptr) continue;
       published_tables.AddTable(table);
       first_id = first_id.value_or(id);
     }
@@ -245,7 +250,7 @@ class TransactionReader {
   // A job that numbers rows writes each of them, after it has allocated the column's sequence.
   Status EmitNumberedRows(const catalog::Catalog& old_catalog) {
     for (const auto& [id, old_table] : old_catalog.tables()) {
-      const catalog::TablePointer table = FindVisibleTable(*schema_.catalog(), id);
+      const catalog::TablePointer table = FindLoggedTable(*schema_.catalog(), id);
       if (table == nullptr || table == old_table) continue;
       const std::optional<uint32_t> position = FindNumberedColumn(*old_table, *table);
       if (!position) continue;

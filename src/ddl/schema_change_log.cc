@@ -98,6 +98,10 @@ Status LogSchemaChange(const Resources& resources, const catalog::Catalog& catal
   }
   *description.mutable_previous() = state.last_schema_change();
   description.mutable_address()->set_sequence_number(description.previous().sequence_number() + 1);
+  // Unlike the version of this node, that of the map never decreases along the chain of changes.
+  if (map->state().cluster_version() >= cluster_version::kSafetyFixes) {
+    description.mutable_address()->set_cluster_version(map->state().cluster_version());
+  }
   description.set_base_catalog_version(base.version());
   description.set_start_timestamp(resources.data_client->ReadClock());
   description.set_first_unused_id(catalog.next_id());

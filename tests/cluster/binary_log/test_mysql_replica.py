@@ -8,8 +8,15 @@ import pymysql
 import pytest
 from pymysql.constants import ER
 
-from tests.cluster.binary_log.replica import assert_equal_rows, follow_cluster, wait_for_replica
+from tests.cluster.binary_log.replica import (
+    assert_equal_rows,
+    follow_cluster,
+    get_position,
+    run_gtid_server,
+    wait_for_replica,
+)
 from tests.cluster.harness import query
+from tests.conftest import FIRST_PORT
 
 LARGE_DOCUMENT = json.dumps({"long": "x" * 70_000, "numbers": [1, -70_000, 2**40], "flag": True})
 VALUES_BY_TYPE = {
@@ -264,3 +271,81 @@ def test_load_and_restore(cluster, connection, database, compare_replica, tmp_pa
     query(connection, f"DROP DATABASE {database}")
     query(connection, f"RESTORE DATABASE {database} FROM '{database}'")
     compare_replica()
+
+
+def test_restored_table_has_its_rows(connection, database, compare_replica):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, n INT, KEY (n))")
+    query(connection, f"INSERT INTO t VALUES {','.join(f'({i}, {i})' for i in range(100))}")
+    query(connection, f"BACKUP DATABASE {database} TO '{database}'")
+    query(connection, f"RESTORE TABLE t AS copy FROM '{database}'")
+    query(connection, "DELETE FROM copy WHERE id < 10")
+    compare_replica()
+
+
+@pytest.mark.parametrize(
+    ("column_type", "change"),
+    [
+        ("DATETIME", "MODIFY c TIMESTAMP NULL DEFAULT '2020-01-01 00:00:00'"),
+        ("DATETIME", "ADD d TIMESTAMP NULL DEFAULT (c)"),
+        ("TIMESTAMP NULL", "MODIFY c CHAR(19), ADD d TIMESTAMP NULL DEFAULT CURRENT_TIMESTAMP"),
+        ("TIMESTAMP NULL", "ADD d DATE AS (DATE(c)) STORED"),
+        ("TIME", "MODIFY c DATETIME"),
+        ("DATETIME", "MODIFY id INT AUTO_INCREMENT"),
+    ],
+)
+def test_schema_change_has_the_settings_of_its_session(
+    connection, database, replica, compare_replica, column_type, change
+):
+    query(connection, f"CREATE TABLE t (id INT PRIMARY KEY, c {column_type})")
+    query(connection, "INSERT INTO t VALUES (0, '2024-01-01 22:00:00')")
+    query(
+        connection,
+        "SET time_zone = '+09:00', timestamp = 1600016400, sql_mode = 'NO_AUTO_VALUE_ON_ZERO'",
+    )
+    query(connection, f"ALTER TABLE t {change}")
+    query(connection, "SET time_zone = DEFAULT")
+    compare_replica()
+    defaults = f"SELECT DEFAULT(c) FROM {database}.t"
+    assert query(connection, defaults) == query(replica, defaults)
+
+
+def test_replica_needs_no_named_time_zone_that_a_change_does_not_use(connection, compare_replica):
+    query(connection, "CREATE TABLE t (id INT, n INT, created TIMESTAMP NULL)")
+    query(connection, "SET time_zone = 'Asia/Tokyo'")
+    query(connection, "ALTER TABLE t MODIFY n CHAR(20), ADD twice INT AS (2 * id) STORED")
+    compare_replica()
+
+
+def test_view_has_the_database_and_collation_of_its_session(connection, database, compare_replica):
+    query(connection, "CREATE TABLE t AS SELECT 1 AS id")
+    query(connection, "SET NAMES utf8mb4 COLLATE utf8mb4_bin")
+    statement = f"CREATE OR REPLACE VIEW {database}.v AS SELECT id, 'a' = 'A' AS is_equal FROM t"
+    query(connection, statement)
+    compare_replica()
+    query(connection, f"CREATE DATABASE {database}_other")
+    query(connection, f"USE {database}_other")
+    query(connection, "CREATE TABLE t AS SELECT 2 AS id")
+    query(connection, statement)
+    compare_replica()
+
+
+@pytest.mark.usefixtures("mysql")
+def test_replica_of_an_earlier_log_is_refused(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2)
+    with cluster.connect() as connection, run_gtid_server(FIRST_PORT + 897) as replica:
+        query(connection, "SET GLOBAL log_bin = ON")
+        query(connection, "CREATE DATABASE first_log")
+        follow_cluster(replica, cluster, 0)
+        wait_for_replica(replica, connection)
+        query(replica, "STOP REPLICA")
+        query(connection, "SET GLOBAL log_bin = OFF")
+        query(connection, "SET GLOBAL log_bin = ON")
+        query(connection, "CREATE DATABASE second_log")
+        query(replica, "START REPLICA")
+        with pytest.raises(AssertionError, match="has been turned off"):
+            wait_for_replica(replica, connection)
+        # This is the position of a new snapshot.
+        query(replica, "SET GLOBAL gtid_purged = %s", "+" + get_position(connection)[2])
+        follow_cluster(replica, cluster, 0)
+        query(connection, "CREATE DATABASE after_snapshot")
+        wait_for_replica(replica, connection)
