@@ -16,6 +16,20 @@ void CheckGtidSet(const StatusOr<GtidSet>& set) {
   TL_CHECK(GtidSet::Parse(set->Format()) == set && GtidSet::Decode(set->Encode()) == set);
 }
 
+// The rows of a column are only decoded for a target type that stores them exactly.
+DataType FindMatchingType(const binlog::SourceColumn& column) {
+  for (const DataType& type :
+       {DataType::BigInt(), DataType::Numeric(65, 30), DataType::Year(), DataType::Bit(64),
+        DataType::Double(), DataType::Temporal(TypeId::kDate), DataType::Temporal(TypeId::kTime, 6),
+        DataType::Temporal(TypeId::kDateTime, 6), DataType::Temporal(TypeId::kTimestamp, 6),
+        DataType::Text(), DataType::Text(kTextLength, Collation::kBinary),
+        DataType::Char(column.parameters[1], Collation::kBinary), DataType::Enum({"a"}),
+        DataType::Set({"a"}), DataType::Json()}) {
+    if (column.IsStoredExactlyAs(type)) return type;
+  }
+  return DataType::Null();
+}
+
 std::vector<Event> MakeTransaction(std::string_view uuid) {
   const auto table = std::make_shared<catalog::Table>();
   for (const DataType& type : {DataType::BigInt(), DataType::Numeric(12, 2), DataType::Varchar(9),
@@ -55,7 +69,9 @@ void FuzzBinaryLogInput(std::string_view input) {
     if (!transaction) continue;
     for (const binlog::SourceRowsEvent& rows : transaction->row_events) {
       catalog::Table target;
-      target.columns.resize(rows.table->columns.size());
+      for (const binlog::SourceColumn& column : rows.table->columns) {
+        target.columns.push_back({.type = FindMatchingType(column)});
+      }
       rows.DecodeRows(target).IgnoreError();
     }
   }

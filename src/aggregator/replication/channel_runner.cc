@@ -163,13 +163,11 @@ class ChannelApplier {
   }
 
   Status ApplyStatement(const std::string& source_uuid, const binlog::SourceStatement& statement) {
-    if (channel_.ignores_statements() &&
-        ToLowerAscii(sql::Lexer(statement.text, {}).ReadToken().text) == "truncate") {
-      // The table also has the rows of other sources.
-      return MakeUnsupportedError("TRUNCATE with IGNORE_SCHEMA_CHANGES = 1");
-    }
-    if (channel_.ignores_statements() || IsLocalToSource(statement.text)) return OkStatus();
-    TL_ASSIGN_OR_RETURN(const std::string text, statement.TranslateSchemaChange());
+    if (IsLocalToSource(statement.text)) return OkStatus();
+    // The tables also have the rows of other sources.
+    if (channel_.ignores_statements()) return statement.CheckKeepsRows();
+    TL_ASSIGN_OR_RETURN(const std::string text,
+                        statement.TranslateSchemaChange(*thread_.GetMetadata()->catalog));
     TL_RETURN_IF_ERROR(WriteLag(GetLag()));
     TL_RETURN_IF_ERROR(rows_.SetForeignKeyChecks(statement.checks_foreign_keys));
     TL_RETURN_IF_ERROR(session_.Execute(statement.FormatSettings()).status());

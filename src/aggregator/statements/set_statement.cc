@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "aggregator/replication/binary_log.h"
+#include "aggregator/replication/dump_position.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/log_archive_statement.h"
 #include "aggregator/statements/planned_statement.h"
@@ -69,7 +70,7 @@ class VariableUpdate {
       const std::string_view text = converted.GetString();
       TL_ASSIGN_OR_RETURN(imported_gtids_,
                           GtidSet::Parse(text.substr(text.starts_with('+') ? 1 : 0)));
-      return OkStatus();
+      return CheckDumpPosition(imported_gtids_, *session_);
     }
     global_values_.emplace_back(variable->name, converted);
     if (name != "read_only" && name != "super_read_only") return OkStatus();
@@ -133,7 +134,7 @@ class VariableUpdate {
     SqlThread& thread = session_->thread();
     const access::TableVersion barrier{access::kReadOnlyBarrierId, thread.GetMetadata()->version()};
     for (const MonotonicTime deadline = thread.GetTime() + kBarrierTimeout;;) {
-      const Status status = thread.data_client().RaiseTableBarrier(barrier, {});
+      Status status = thread.data_client().RaiseTableBarrier(barrier, {});
       if (!HasErrorCode(status, errors::kRetryable)) return status;
       // An unavailable partition needs no barrier if no aggregator has an older catalog.
       const std::vector<std::string> outdated_names = thread.WaitForAggregators();

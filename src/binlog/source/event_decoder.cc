@@ -56,19 +56,44 @@ std::optional<std::string> ConvertTransactionalCreation(std::string_view text) {
   return fmt::format("CREATE TABLE IF NOT EXISTS {}", text);
 }
 
+// Returns the type of the column of `target` that takes the values of each column of `source`.
+StatusOr<std::vector<const DataType*>> MatchColumns(const SourceTable& source,
+                                                    const catalog::Table& target) {
+  const size_t visible_count =
+      std::ranges::count(target.columns, false, &catalog::Column::is_hidden);
+  if (source.columns.size() != visible_count) {
+    return MakeError(errors::kInvalidArgument, "Table '{}.{}' has {} columns, but {} at the source",
+                     target.database, target.name, visible_count, source.columns.size());
+  }
+  std::vector<const DataType*> types;
+  for (uint32_t position = 0; position < target.columns.size(); ++position) {
+    const catalog::Column& column = target.columns[position];
+    if (column.is_hidden) continue;
+    const SourceColumn& source_column = source.columns[types.size()];
+    if (!source_column.name.empty() && source_column.name != column.name &&
+        target.FindColumn(source_column.name).value_or(position) != position) {
+      return MakeError(errors::kInvalidArgument,
+                       "Column '{}' of table '{}.{}' has another position at the source",
+                       source_column.name, target.database, target.name);
+    }
+    if (!source_column.IsStoredExactlyAs(column.type)) {
+      return MakeError(errors::kInvalidArgument,
+                       "Column '{}' of table '{}.{}' has another type at the source, whose values "
+                       "{} cannot store exactly",
+                       column.name, target.database, target.name, FormatType(column.type));
+    }
+    types.push_back(&column.type);
+  }
+  return types;
+}
+
 }  // namespace
 
 StatusOr<std::vector<SourceRowChange>> SourceRowsEvent::DecodeRows(
     const catalog::Table& target) const {
-  std::vector<const DataType*> types;
-  for (const catalog::Column& column : target.columns) {
-    if (!column.is_hidden) types.push_back(&column.type);
-  }
+  TL_ASSIGN_OR_RETURN(const std::vector<const DataType*> types, MatchColumns(*table, target));
   mysql::MessageReader reader(body);
-  if (reader.ReadLengthEncodedInteger() != types.size() || table->columns.size() != types.size()) {
-    return MakeError(errors::kInvalidArgument, "Table '{}.{}' has {} columns, but {} at the source",
-                     target.database, target.name, types.size(), table->columns.size());
-  }
+  if (reader.ReadLengthEncodedInteger() != types.size()) return MakeMalformedEventError(type);
   const size_t bitmap_size = (types.size() + 7) / 8;
   for (int image = type == EventType::kUpdateRows ? 2 : 1; image > 0; --image) {
     const std::string_view present_columns = reader.ReadRaw(bitmap_size);
@@ -156,7 +181,12 @@ StatusOr<bool> EventDecoder::AddQuery(WallTime time, std::string_view body) {
   const std::string_view database = reader.ReadRaw(database_size + 1).substr(0, database_size);
   if (!reader.ok()) return MakeMalformedEventError(EventType::kQuery);
   const std::string_view text = reader.remaining();
-  if (text == "COMMIT") return true;
+  if (text == "COMMIT") {
+    // InnoDB commits with a kCommit event, and the other engines run no referential actions.
+    for (SourceRowsEvent& rows : transaction_.row_events) rows.checks_foreign_keys = false;
+    return true;
+  }
+  if (text.starts_with("XA ")) return MakeUnsupportedError("replicated XA transactions");
   if (text == "BEGIN" || text.starts_with("SAVEPOINT ")) {
     has_begun_ = true;
     return false;
@@ -181,7 +211,9 @@ Status EventDecoder::AddTableMap(std::string_view body) {
   const std::string_view type_codes = reader.ReadLengthEncodedString();
   ByteReader parameters(reader.ReadLengthEncodedString());
   for (const char code : type_codes) table->columns.push_back(ReadSourceColumn(code, parameters));
-  return reader.ok() && parameters.ok() && !type_codes.empty()
+  reader.ReadRaw((type_codes.size() + 7) / 8);  // The nullable columns.
+  return reader.ok() && parameters.ok() && !type_codes.empty() &&
+                 ReadOptionalMetadata(reader.remaining(), table->columns)
              ? OkStatus()
              : MakeMalformedEventError(EventType::kTableMap);
 }

@@ -32,7 +32,8 @@ struct SourceRowChange {
 };
 
 struct SourceRowsEvent {
-  // Fails unless the rows are complete, and `target` has as many visible columns.
+  // Fails unless the rows are complete, and `target` has visible columns that store the source's
+  // values exactly.
   StatusOr<std::vector<SourceRowChange>> DecodeRows(const catalog::Table& target) const;
 
   EventType type{};

@@ -1,5 +1,6 @@
 #include "binlog/source/source_statement.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -30,10 +31,14 @@ constexpr uint64_t kAnsiQuotes = 1 << 2;
 constexpr uint64_t kNoBackslashEscapes = 1 << 20;
 constexpr uint64_t kTimeTruncateFractional = uint64_t{1} << 32;
 constexpr std::pair<uint64_t, const char*> kSupportedModes[] = {
-    {kPipesAsConcat, "PIPES_AS_CONCAT,"}, {kAnsiQuotes, "ANSI_QUOTES,"},
-    {1 << 19, "NO_AUTO_VALUE_ON_ZERO,"},  {kNoBackslashEscapes, "NO_BACKSLASH_ESCAPES,"},
-    {1 << 21, "STRICT_TRANS_TABLES,"},    {1 << 22, "STRICT_ALL_TABLES,"},
-    {1 << 23, "NO_ZERO_IN_DATE,"},        {1 << 24, "NO_ZERO_DATE,"}};
+    {kPipesAsConcat, "PIPES_AS_CONCAT,"},
+    {kAnsiQuotes, "ANSI_QUOTES,"},
+    {kNoAutoValueOnZero, "NO_AUTO_VALUE_ON_ZERO,"},
+    {kNoBackslashEscapes, "NO_BACKSLASH_ESCAPES,"},
+    {1 << 21, "STRICT_TRANS_TABLES,"},
+    {1 << 22, "STRICT_ALL_TABLES,"},
+    {1 << 23, "NO_ZERO_IN_DATE,"},
+    {1 << 24, "NO_ZERO_DATE,"}};
 
 void SkipDatabaseNames(ByteReader& reader) {
   constexpr uint8_t kMaxListedNameCount = 16;
@@ -43,15 +48,30 @@ void SkipDatabaseNames(ByteReader& reader) {
   }
 }
 
-// `text` must be a valid statement.
-std::vector<std::string> ListLowerCaseTokens(std::string_view text, sql::Dialect dialect) {
-  std::vector<std::string> tokens;
+// The list ends before an invalid token.
+std::vector<std::string_view> ListTokens(std::string_view text, sql::Dialect dialect) {
+  std::vector<std::string_view> tokens;
   sql::Lexer lexer(text, dialect);
-  for (sql::Token token = lexer.ReadToken(); token.kind != sql::TokenKind::kEnd;
+  for (sql::Token token = lexer.ReadToken();
+       token.kind != sql::TokenKind::kEnd && token.kind != sql::TokenKind::kInvalid;
        token = lexer.ReadToken()) {
-    tokens.push_back(ToLowerAscii(token.text));
+    tokens.push_back(token.text);
   }
   return tokens;
+}
+
+std::vector<std::string> ListLowerCaseTokens(std::string_view text, sql::Dialect dialect) {
+  std::vector<std::string> tokens;
+  for (const std::string_view token : ListTokens(text, dialect)) {
+    tokens.push_back(ToLowerAscii(token));
+  }
+  return tokens;
+}
+
+sql::Dialect GetDialect(uint64_t sql_mode_flags) {
+  return {.ansi_quotes = (sql_mode_flags & kAnsiQuotes) != 0,
+          .no_backslash_escapes = (sql_mode_flags & kNoBackslashEscapes) != 0,
+          .pipes_as_concat = (sql_mode_flags & kPipesAsConcat) != 0};
 }
 
 // Returns whether a TIMESTAMP column has neither NULL nor both NOT NULL and DEFAULT.
@@ -67,32 +87,120 @@ bool HasImplicitTimestampAttributes(std::span<const std::string> tokens) {
   return false;
 }
 
-// MySQL 8.4 ignores REFERENCES in a column definition, and all foreign keys of these engines.
-bool HasIgnoredReferentialAction(std::span<const std::string> tokens) {
-  const auto engine = std::ranges::find(tokens, "engine");
-  const bool ignores_all_keys = std::any_of(engine, tokens.end(), [](const std::string& token) {
-    return token == "myisam" || token == "memory";
-  });
+// The tokens of a foreign key from REFERENCES on.
+struct ReferenceClause {
+  size_t start = 0;
+  size_t end = 0;
+  bool is_in_column = false;
+  bool has_action = false;  // CASCADE or SET NULL.
+};
+
+// `tokens` must be those of a valid statement.
+std::vector<ReferenceClause> ListReferenceClauses(std::span<const std::string> tokens) {
+  const auto is_word = [&](size_t index, const char* word) {
+    return index < tokens.size() && tokens[index] == word;
+  };
+  std::vector<ReferenceClause> clauses;
   bool is_table_constraint = false;
-  bool is_ignored = false;
   for (size_t i = 1; i < tokens.size(); ++i) {
+    if (tokens[i - 1] == ".") continue;
     if (tokens[i] == "foreign") is_table_constraint = tokens[i - 1] != "drop";
-    if (tokens[i] == "references") {
-      is_ignored = !std::exchange(is_table_constraint, false) || ignores_all_keys;
+    if (tokens[i] != "references") continue;
+    ReferenceClause& clause = clauses.emplace_back();
+    clause.start = i;
+    clause.is_in_column = !std::exchange(is_table_constraint, false);
+    size_t end = i + (is_word(i + 2, ".") ? 4 : 2);
+    if (is_word(end, "(")) end = std::ranges::find(tokens.subspan(end), ")") - tokens.begin() + 1;
+    if (is_word(end, "match")) end += 2;
+    while (is_word(end, "on")) {
+      clause.has_action |= is_word(end + 2, "cascade") || is_word(end + 2, "set");
+      end += is_word(end + 2, "set") || is_word(end + 2, "no") ? 4 : 3;
     }
-    if (is_ignored && (tokens[i - 1] == "delete" || tokens[i - 1] == "update") &&
-        (tokens[i] == "cascade" || tokens[i] == "set")) {
-      return true;
+    clause.end = std::min(end, tokens.size());
+  }
+  return clauses;
+}
+
+// MySQL 8.4 ignores them. As keys, they would also take the generated names of the real keys.
+void RemoveColumnReferences(sql::Dialect dialect, std::string& text) {
+  const std::vector<std::string_view> tokens = ListTokens(text, dialect);
+  for (const ReferenceClause& clause : ListReferenceClauses(ListLowerCaseTokens(text, dialect))) {
+    for (size_t i = clause.start; clause.is_in_column && i < clause.end; ++i) {
+      std::fill_n(text.begin() + (tokens[i].data() - text.data()), tokens[i].size(), ' ');
     }
   }
-  return false;
+}
+
+catalog::TablePointer FindTable(const SourceStatement& statement, const sql::TableName& table,
+                                const catalog::Catalog& catalog) {
+  return catalog.FindTable(table.database.empty() ? statement.database : table.database,
+                           table.name);
+}
+
+// Returns the token after the option at `index`, which is not the last, and an optional "=".
+const std::string& GetOptionValue(std::span<const std::string> tokens, size_t index) {
+  return tokens[tokens[index + 1] == "=" && index + 2 < tokens.size() ? index + 2 : index + 1];
+}
+
+// Only InnoDB has foreign keys. The statement need not name the engine of its table.
+bool IgnoresForeignKeys(const SourceStatement& statement, std::span<const std::string> tokens) {
+  for (size_t i = 0; i + 1 < tokens.size(); ++i) {
+    if (tokens[i] != "engine") continue;
+    const std::string& value = GetOptionValue(tokens, i);
+    // The name can be quoted.
+    const auto is_engine = [&](std::string_view name) {
+      return value.size() <= name.size() + 2 && value.find(name) != std::string::npos;
+    };
+    if (is_engine("innodb")) return false;
+    if (is_engine("myisam") || is_engine("memory")) return true;
+  }
+  return statement.is_nonatomic;
+}
+
+// If MySQL 8.4 rebuilds a table while it renames it, InnoDB keeps the keys of children on the
+// former name, although their definitions have the new one. The log does not have the chosen
+// algorithm.
+bool MayRebuildRenamedTable(std::span<const std::string> tokens) {
+  size_t change_count = 1;
+  bool requests_copy = false;
+  for (size_t i = 0; i + 1 < tokens.size(); ++i) {
+    if (tokens[i] == "," && tokens[i + 1] != "algorithm" && tokens[i + 1] != "lock") ++change_count;
+    if (tokens[i] != "algorithm") continue;
+    const std::string& value = GetOptionValue(tokens, i);
+    if (value == "instant") return false;
+    requests_copy |= value == "copy";
+  }
+  return requests_copy || change_count > 1;
+}
+
+// MySQL does not log the rows of a cascade, so a channel needs the source's foreign keys.
+Status CheckSameForeignKeys(const SourceStatement& statement, const sql::DdlStatement& change,
+                            std::span<const std::string> tokens, const catalog::Catalog& catalog) {
+  const auto* creation = std::get_if<sql::CreateTable>(&change.command);
+  if (creation != nullptr && FindTable(statement, creation->table, catalog)) return OkStatus();
+  for (const ReferenceClause& clause : ListReferenceClauses(tokens)) {
+    if (clause.has_action && (clause.is_in_column || IgnoresForeignKeys(statement, tokens))) {
+      return MakeUnsupportedError("a referential action that the source ignores");
+    }
+  }
+  const auto* alteration = std::get_if<sql::AlterTable>(&change.command);
+  if (alteration == nullptr || !alteration->new_name || !MayRebuildRenamedTable(tokens)) {
+    return OkStatus();
+  }
+  const catalog::TablePointer table = FindTable(statement, alteration->table, catalog);
+  const auto has_action = [](const catalog::ForeignKeyReference& reference) {
+    const catalog::ForeignKey& key = *reference.foreign_key;
+    return std::max(key.on_delete, key.on_update) >= catalog::ReferentialAction::kCascade;
+  };
+  if (table == nullptr || std::ranges::none_of(catalog.GetReferencingKeys(*table), has_action)) {
+    return OkStatus();
+  }
+  return MakeUnsupportedError(
+      "an ALTER TABLE that both renames and may rebuild the parent of a referential action");
 }
 
 Status CheckSameEffect(const SourceStatement& statement, std::span<const std::string> tokens) {
   const auto has_word = [&](const char* word) { return std::ranges::count(tokens, word) != 0; };
-  if (HasIgnoredReferentialAction(tokens)) {
-    return MakeUnsupportedError("a referential action that the source ignores");
-  }
   if (!statement.has_explicit_timestamp_defaults && HasImplicitTimestampAttributes(tokens)) {
     return MakeUnsupportedError("TIMESTAMP columns with explicit_defaults_for_timestamp = OFF");
   }
@@ -112,6 +220,8 @@ Status CheckSameEffect(const SourceStatement& statement, std::span<const std::st
 void SourceStatement::ReadSettings(std::string_view status_variables) {
   ByteReader reader(status_variables);
   const auto read_text = [&reader] { return reader.ReadRaw(reader.ReadFixed<uint8_t>()); };
+  bool has_catalog = false;  // MySQL logs it, and Twinleaf does not.
+  bool has_xid = false;
   while (!reader.empty()) {
     switch (reader.ReadFixed<StatusVariable>()) {
       case StatusVariable::kFlags:
@@ -136,10 +246,19 @@ void SourceStatement::ReadSettings(std::string_view status_variables) {
         break;
       case StatusVariable::kInvoker:
         read_text();
-        [[fallthrough]];
-      case StatusVariable::kCatalog:
         read_text();
         break;
+      case StatusVariable::kCatalog:
+        has_catalog = true;
+        read_text();
+        break;
+      case StatusVariable::kSchemaChangeXid:
+        has_xid = true;
+        reader.ReadFixed<uint64_t>();
+        break;
+      case StatusVariable::kDefaultUtf8mb4Collation:  // Since MySQL 8, and after the XID.
+        is_nonatomic = has_catalog && !has_xid;
+        return;
       case StatusVariable::kAutoIncrement:
         reader.ReadFixed<uint32_t>();
         break;
@@ -169,10 +288,26 @@ std::string SourceStatement::FormatSettings() const {
       GetCollationInfo(collation).name);
 }
 
-StatusOr<std::string> SourceStatement::TranslateSchemaChange() const {
-  const sql::Dialect dialect{.ansi_quotes = (sql_mode_flags & kAnsiQuotes) != 0,
-                             .no_backslash_escapes = (sql_mode_flags & kNoBackslashEscapes) != 0,
-                             .pipes_as_concat = (sql_mode_flags & kPipesAsConcat) != 0};
+Status SourceStatement::CheckKeepsRows() const {
+  constexpr std::string_view kVerbs[] = {"alter", "create", "drop", "rename"};
+  constexpr std::string_view kPartitionVerbs[] = {"discard", "drop", "exchange", "import",
+                                                  "truncate"};
+  const std::vector<std::string> tokens = ListLowerCaseTokens(text, GetDialect(sql_mode_flags));
+  const auto refuse = [](const std::string& words) {
+    return MakeUnsupportedError(absl::AsciiStrToUpper(words) + " with IGNORE_SCHEMA_CHANGES = 1");
+  };
+  if (!tokens.empty() && std::ranges::count(kVerbs, tokens[0]) == 0) return refuse(tokens[0]);
+  for (size_t i = 1; i + 1 < tokens.size(); ++i) {
+    if (tokens[i + 1] == "partition" && std::ranges::count(kPartitionVerbs, tokens[i]) != 0) {
+      return refuse(tokens[i] + " partition");
+    }
+  }
+  return OkStatus();
+}
+
+StatusOr<std::string> SourceStatement::TranslateSchemaChange(
+    const catalog::Catalog& catalog) const {
+  const sql::Dialect dialect = GetDialect(sql_mode_flags);
   const Collation client = FindCollationById(client_collation_id).value_or(kDefaultCollation);
   std::string result = GetCollationInfo(client).character_set == CharacterSet::kLatin1
                            ? sql::DecodeLatin1Statement(text, dialect)
@@ -182,7 +317,10 @@ StatusOr<std::string> SourceStatement::TranslateSchemaChange() const {
   if (change == nullptr) {
     return MakeUnsupportedError("replicated statements other than schema changes");
   }
-  TL_RETURN_IF_ERROR(CheckSameEffect(*this, ListLowerCaseTokens(result, dialect)));
+  const std::vector<std::string> tokens = ListLowerCaseTokens(result, dialect);
+  TL_RETURN_IF_ERROR(CheckSameForeignKeys(*this, *change, tokens, catalog));
+  TL_RETURN_IF_ERROR(CheckSameEffect(*this, tokens));
+  RemoveColumnReferences(dialect, result);
   const auto* creation = std::get_if<sql::CreateDatabase>(&change->command);
   if (creation == nullptr || !creation->text.character_set.empty() ||
       !creation->text.collation.empty()) {

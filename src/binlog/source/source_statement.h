@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "catalog/catalog.h"
 #include "types/collation.h"
 
 namespace twinleaf::binlog {
@@ -20,8 +21,11 @@ struct SourceStatement {
   // Returns the SET statement that gives a session these settings, except foreign_key_checks.
   std::string FormatSettings() const;
   // Returns the text that has the same effect after FormatSettings(). Fails with error 1235 unless
-  // the statement is a schema change, or if it would have another effect in Twinleaf.
-  StatusOr<std::string> TranslateSchemaChange() const;
+  // the statement is a schema change, or if it would have another effect on `catalog`.
+  StatusOr<std::string> TranslateSchemaChange(const catalog::Catalog& catalog) const;
+  // Fails with error 1235 unless the statement is a schema change that can be omitted, because it
+  // leaves the rows of the remaining tables in place.
+  Status CheckKeepsRows() const;
 
   std::string database;
   std::string text;
@@ -33,6 +37,8 @@ struct SourceStatement {
   uint16_t connection_collation_id = client_collation_id;
   uint16_t server_collation_id = client_collation_id;
   bool has_explicit_timestamp_defaults = true;
+  // MySQL 8 has logged it without an XID, so it has not changed an InnoDB table.
+  bool is_nonatomic = false;
 };
 
 }  // namespace twinleaf::binlog

@@ -98,9 +98,11 @@ std::string ReadTimestamp(int scale, ByteReader& reader) {
   return text + fmt::format(".{:0{}}'", ReadBigEndian(fraction_size, reader), 2 * fraction_size);
 }
 
-std::string ReadText(size_t length_field_size, const DataType& type, ByteReader& reader) {
+std::string ReadText(size_t length_field_size, const SourceColumn& column, const DataType& type,
+                     ByteReader& reader) {
   const std::string_view bytes = reader.ReadRaw(ReadLittleEndian(length_field_size, reader));
-  if (IsLatin1(type.collation)) return QuoteString(DecodeLatin1(bytes));
+  if (column.FindCharacterSet(type) == CharacterSet::kLatin1)
+    return QuoteString(DecodeLatin1(bytes));
   // MySQL omits the padding of BINARY.
   if (type.id == TypeId::kChar && type.IsBinaryString() && bytes.size() < type.length) {
     return FormatStringLiteral(std::string(bytes).append(type.length - bytes.size(), '\0'));
@@ -213,19 +215,6 @@ uint64_t ReadLittleEndian(size_t size, ByteReader& reader) {
   return value;
 }
 
-SourceColumn ReadSourceColumn(uint8_t type_code, ByteReader& parameters) {
-  using enum FieldType;
-  const auto type = static_cast<FieldType>(type_code);
-  const bool has_two = type == kVarchar || type == kBit || type == kNewDecimal || type == kString;
-  SourceColumn column{type_code};
-  if (has_two || type == kFloat || type == kDouble || type == kBlob || type == kJson ||
-      (type_code >= kTimestampTypeCode && type_code <= kTimeTypeCode)) {
-    column.parameters[0] = parameters.ReadFixed<uint8_t>();
-  }
-  if (has_two) column.parameters[1] = parameters.ReadFixed<uint8_t>();
-  return column;
-}
-
 std::string ReadLiteral(const SourceColumn& column, const DataType& target_type,
                         ByteReader& reader) {
   const auto [first, second] = column.parameters;
@@ -236,15 +225,15 @@ std::string ReadLiteral(const SourceColumn& column, const DataType& target_type,
     return FormatPackedTime(ReadPackedTemporal(3, first, reader));
   switch (static_cast<FieldType>(column.type_code)) {
     case FieldType::kTiny:
-      return ReadInteger(1, target_type.is_unsigned, reader);
+      return ReadInteger(1, column.IsUnsigned(target_type), reader);
     case FieldType::kShort:
-      return ReadInteger(2, target_type.is_unsigned, reader);
+      return ReadInteger(2, column.IsUnsigned(target_type), reader);
     case FieldType::kInt24:
-      return ReadInteger(3, target_type.is_unsigned, reader);
+      return ReadInteger(3, column.IsUnsigned(target_type), reader);
     case FieldType::kLong:
-      return ReadInteger(4, target_type.is_unsigned, reader);
+      return ReadInteger(4, column.IsUnsigned(target_type), reader);
     case FieldType::kLongLong:
-      return ReadInteger(8, target_type.is_unsigned, reader);
+      return ReadInteger(8, column.IsUnsigned(target_type), reader);
     case FieldType::kYear: {
       const auto year = reader.ReadFixed<uint8_t>();
       return fmt::to_string(year == 0 ? 0 : 1900 + year);
@@ -262,15 +251,15 @@ std::string ReadLiteral(const SourceColumn& column, const DataType& target_type,
       return fmt::format("'{:04}-{:02}-{:02}'", date >> 9, date >> 5 & 15, date & 31);
     }
     case FieldType::kVarchar:
-      return ReadText(second == 0 ? 1 : 2, target_type, reader);
+      return ReadText(second == 0 ? 1 : 2, column, target_type, reader);
     case FieldType::kBlob:
-      return ReadText(first, target_type, reader);
+      return ReadText(first, column, target_type, reader);
     case FieldType::kString: {
       const auto real_type = static_cast<FieldType>(first);
       if (real_type == FieldType::kEnum || real_type == FieldType::kSet) {
         return fmt::to_string(ReadLittleEndian(second, reader));
       }
-      return ReadText(real_type == FieldType::kString ? 1 : 2, target_type, reader);
+      return ReadText(real_type == FieldType::kString ? 1 : 2, column, target_type, reader);
     }
     case FieldType::kJson: {
       JsonReader document(reader.ReadRaw(ReadLittleEndian(first, reader)));

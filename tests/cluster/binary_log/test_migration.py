@@ -24,12 +24,14 @@ from tests.cluster.binary_log.test_mysql_replica import (
 from tests.cluster.harness import HOST, query, run_program, wait_until
 from tests.conftest import FIRST_PORT
 
+CLIENT_OPTIONS = ["--no-defaults", f"-h{HOST}", "-uroot"]
 SHARD_TABLES = [
     "CREATE TABLE shop.customer (id INT PRIMARY KEY, balance INT NOT NULL, code INT UNIQUE)",
     "CREATE TABLE shop.purchase (customer_id INT, id INT, PRIMARY KEY (customer_id, id),"
     " FOREIGN KEY (customer_id) REFERENCES shop.customer (id) ON DELETE CASCADE)",
     "CREATE TABLE shop.audit (customer_id INT, note VARCHAR(9))",
 ]
+CASCADING_KEY = "FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"
 
 
 def follow_server(connection, source, channel):
@@ -144,6 +146,55 @@ def test_referential_action_that_mysql_ignores_stops_the_channel(source, connect
         wait_for_replica(connection, source)
 
 
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["SET default_storage_engine = MyISAM", f"CREATE TABLE child (id INT, {CASCADING_KEY})"],
+        ["CREATE TABLE child (id INT) ENGINE = MyISAM", f"ALTER TABLE child ADD {CASCADING_KEY}"],
+        [
+            f"CREATE TABLE child (id INT, {CASCADING_KEY})",
+            "SET foreign_key_checks = 0",
+            "ALTER TABLE t RENAME TO former, ALGORITHM = COPY",
+        ],
+        [f"CREATE TABLE child (id INT, {CASCADING_KEY})", "ALTER TABLE t RENAME TO former, FORCE"],
+    ],
+)
+def test_foreign_key_that_differs_at_the_source_stops_the_channel(
+    source, connection, database, statements
+):
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY)")
+    with pymysql.connect(host=HOST, port=source.port, user="root", database=database) as session:
+        for statement in statements:
+            query(session, statement)
+    with pytest.raises(AssertionError, match="referential action"):
+        wait_for_replica(connection, source)
+
+
+def test_channel_runs_only_the_cascades_of_the_source(source, connection, database):
+    for statement in (
+        "CREATE TABLE t (id INT PRIMARY KEY)",
+        f"CREATE TABLE a (n INT REFERENCES t (id) ON DELETE NO ACTION, id INT, {CASCADING_KEY})",
+        "ALTER TABLE a DROP FOREIGN KEY a_ibfk_1",
+        "CREATE TABLE b (id INT)",
+        f"ALTER TABLE b ADD {CASCADING_KEY}",
+        f"CREATE TABLE IF NOT EXISTS b (id INT, {CASCADING_KEY})",
+        "INSERT INTO t VALUES (1), (2)",
+        "INSERT INTO a VALUES (2, 1)",
+        "INSERT INTO b VALUES (1), (2)",
+        "ALTER TABLE t RENAME TO parent, ALGORITHM = INPLACE",
+        "DELETE FROM parent WHERE id = 1",
+        "CREATE TABLE t (id INT PRIMARY KEY) ENGINE = MyISAM",
+        "CREATE TABLE c (id INT) ENGINE = MyISAM",
+    ):
+        query(source, statement)
+    wait_for_replica(connection, source)
+    query(connection, f"ALTER TABLE c ADD {CASCADING_KEY}")
+    for statement in ("INSERT INTO t VALUES (1)", "INSERT INTO c VALUES (1)", "DELETE FROM t"):
+        query(source, statement)
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
 def test_table_from_a_query_gets_its_rows(source, connection, database):
     query(source, "CREATE TABLE t AS SELECT 1 AS id UNION SELECT 2")
     wait_for_replica(connection, source)
@@ -225,15 +276,87 @@ def test_schema_change_without_its_gtid_is_not_repeated_after_many_jobs(
     assert_equal_rows(source, connection, database)
 
 
-def test_ignored_truncation_stops_the_channel(source, connection):
-    query(source, "CREATE TABLE t (id INT)")
+def ignore_schema_changes(connection, source):
     wait_for_replica(connection, source)
     query(connection, "STOP REPLICA")
     query(connection, "CHANGE REPLICATION SOURCE TO IGNORE_SCHEMA_CHANGES = 1")
     query(connection, "START REPLICA")
+
+
+def test_ignored_truncation_stops_the_channel(source, connection):
+    query(source, "CREATE TABLE t (id INT)")
+    ignore_schema_changes(connection, source)
     query(source, "TRUNCATE t")
     with pytest.raises(AssertionError, match="TRUNCATE"):
         wait_for_replica(connection, source)
+
+
+def test_ignored_truncation_of_a_partition_stops_the_channel(source, connection):
+    query(source, "CREATE TABLE t (id INT)")
+    ignore_schema_changes(connection, source)
+    query(source, "ALTER TABLE t PARTITION BY HASH (id)")
+    query(source, "ALTER TABLE t TRUNCATE PARTITION p0")
+    with pytest.raises(AssertionError, match="TRUNCATE PARTITION"):
+        wait_for_replica(connection, source)
+
+
+def test_xa_transaction_stops_the_channel_before_its_gtid(source, connection):
+    query(source, "CREATE TABLE t (id INT)")
+    ignore_schema_changes(connection, source)
+    gtids = get_status_row(connection, "SHOW REPLICA STATUS")["Executed_Gtid_Set"]
+    for statement in ("XA START 'a'", "INSERT INTO t VALUES (1)", "XA END 'a'", "XA PREPARE 'a'"):
+        query(source, statement)
+    query(source, "XA COMMIT 'a'")
+    with pytest.raises(AssertionError, match=r"XA transactions.*while applying"):
+        wait_for_replica(connection, source)
+    assert get_status_row(connection, "SHOW REPLICA STATUS")["Executed_Gtid_Set"] == gtids
+
+
+@pytest.fixture
+def full_metadata(mysql):
+    query(mysql, "SET GLOBAL binlog_row_metadata = FULL")
+    yield
+    query(mysql, "SET GLOBAL binlog_row_metadata = DEFAULT")
+
+
+@pytest.mark.usefixtures("full_metadata")
+@pytest.mark.parametrize(
+    ("columns", "change", "values", "message"),
+    [
+        ("c DECIMAL(9, 2)", "MODIFY c DECIMAL(9, 4)", "1.2345", "another type"),
+        ("c DATETIME", "MODIFY c DATETIME(6)", "'2024-12-31 23:59:59.7'", "another type"),
+        ("y YEAR, c INT", "MODIFY c INT UNSIGNED", "2000, 3000000000", "Out of range"),
+        ("c ENUM('a', 'b')", "MODIFY c ENUM('new', 'a', 'b')", "'a'", "another type"),
+        ("c TEXT", "MODIFY c TEXT CHARACTER SET utf16", "'a'", "another type"),
+        ("a INT, b INT", "MODIFY b INT FIRST", "1, 2", "another position"),
+    ],
+)
+def test_column_that_would_change_a_value_stops_the_channel(
+    source, connection, columns, change, values, message
+):
+    query(source, f"CREATE TABLE t ({columns})")
+    ignore_schema_changes(connection, source)
+    query(source, f"ALTER TABLE t {change}")
+    query(source, f"INSERT INTO t VALUES ({values})")
+    with pytest.raises(AssertionError, match=message):
+        wait_for_replica(connection, source)
+
+
+@pytest.mark.usefixtures("full_metadata")
+def test_other_column_types_that_keep_the_values_are_accepted(source, connection, database):
+    create_table_of_all_types(source)
+    query(
+        source, "CREATE TABLE u (a BIGINT, b VARCHAR(9) CHARSET latin1, c TEXT, d ENUM('é', 'f'))"
+    )
+    ignore_schema_changes(connection, source)
+    query(
+        source,
+        "ALTER TABLE u CHANGE a renamed INT UNSIGNED, MODIFY b CHAR(9) COLLATE utf8mb4_polish_ci,"
+        " MODIFY c VARCHAR(9) CHARSET latin1, MODIFY d ENUM('é') CHARSET latin1",
+    )
+    query(source, "INSERT INTO u VALUES (3000000000, 'Zürich', 'Genève', 'é')")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
 
 
 def test_generated_columns_and_fulltext_indexes(source, connection, database):
@@ -340,11 +463,42 @@ def run_shard_writers(shards):
         list(results)
 
 
+def dump_database(port, database, *options):
+    options += ("--single-transaction", "--databases", database)
+    return run_program("mysqldump", *CLIENT_OPTIONS, f"-P{port}", *options)
+
+
+def load_dump(port, dump):
+    run_program("mysql", *CLIENT_OPTIONS, f"-P{port}", input=dump)
+
+
 def copy_database(source_port, target_port, *dump_options):
-    options = ["--no-defaults", f"-h{HOST}", "-uroot"]
-    dump_options += ("--single-transaction", "--databases", "shop")
-    dump = run_program("mysqldump", *options, f"-P{source_port}", *dump_options)
-    run_program("mysql", *options, f"-P{target_port}", input=dump)
+    load_dump(target_port, dump_database(source_port, "shop", *dump_options))
+
+
+def test_second_dump_is_refused_if_a_channel_would_skip_transactions(start_cluster, mysql):
+    query(mysql, "CREATE DATABASE rehearsal")
+    query(mysql, "CREATE TABLE rehearsal.t (id INT)")
+    first_dump = dump_database(mysql.port, "rehearsal")
+    with start_cluster(aggregators=1, leaves=2).connect() as connection:
+        load_dump(connection.port, first_dump)
+        follow_server(connection, mysql, "")
+        query(mysql, "INSERT INTO rehearsal.t VALUES (1)")
+        wait_for_replica(connection, mysql)
+        query(connection, "STOP REPLICA")
+        load_dump(connection.port, dump_database(mysql.port, "rehearsal"))
+        query(mysql, "INSERT INTO rehearsal.t VALUES (2)")
+        last_dump = dump_database(mysql.port, "rehearsal")
+        with pytest.raises(RuntimeError, match=r"3546.*would skip"):
+            load_dump(connection.port, last_dump)
+        query(connection, "DROP DATABASE rehearsal")
+        with pytest.raises(RuntimeError, match=r"3546.*Take a new dump"):
+            load_dump(connection.port, first_dump)
+        load_dump(connection.port, last_dump)
+        query(connection, "START REPLICA")
+        query(mysql, "INSERT INTO rehearsal.t VALUES (3)")
+        wait_for_replica(connection, mysql)
+        assert_equal_rows(mysql, connection, "rehearsal")
 
 
 def test_two_shards_move_in_through_failovers_and_back(start_cluster, mysql):
