@@ -267,8 +267,10 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
     TL_ASSIGN_OR_RETURN(table, OpenTable(statement.table, privilege::kInsert, session));
     TL_RETURN_IF_ERROR(AdmitLoad(statement, *table, session));
-    return execution::CheckSchemaVersions(session.thread().data_client(),
-                                          {{table->id, table->version}});
+    return execution::CheckSchemaVersions(
+        session.thread().data_client(),
+        {{table->id, table->version},
+         {access::kReadOnlyBarrierId, session.thread().GetMetadata()->version()}});
   }));
   TL_RETURN_IF_ERROR(session.transaction().PrepareStatement(/*is_write=*/true));
   ClientChannel& channel = request.result.channel();

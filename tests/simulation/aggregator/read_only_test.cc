@@ -23,6 +23,7 @@ class ReadOnlyTest : public ClusterFixture {
     if (is_in_transaction) {
       EXPECT_EQ(writer->Query("BEGIN"), "OK");
     }
+    writer->SetLocalFile(local_file_);
     cluster_->GetAggregator(1).SetMapWithheld(true);
     Execute("SET GLOBAL super_read_only = ON");
     writer->SendQuery(write);
@@ -40,6 +41,8 @@ class ReadOnlyTest : public ClusterFixture {
     cluster_->GetLeaf(0).Kill();
     cluster_->RunFor(5s);
   }
+
+  std::string local_file_;
 };
 
 TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogWritesNoRow) {
@@ -53,6 +56,12 @@ TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogWritesNoRow) {
 TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogChangesNoDefinition) {
   EXPECT_THAT(WriteWithStaleCatalog("CREATE TABLE u (id INT)"), IsError(1290));
   EXPECT_THAT(WriteWithStaleCatalog("TRUNCATE TABLE t"), IsError(1290));
+}
+
+TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogLoadsNoFile) {
+  // A large file is loaded by a job.
+  for (int id = 0; id < 1500000; ++id) local_file_ += fmt::format("{}\n", id);
+  EXPECT_THAT(WriteWithStaleCatalog("LOAD DATA LOCAL INFILE 'ids' INTO TABLE t"), IsError(1290));
 }
 
 TEST_F(ReadOnlyTest, AnAggregatorThatPausesInAStatementChangesNoAccountAfterwards) {
