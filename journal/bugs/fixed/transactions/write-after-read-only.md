@@ -15,3 +15,6 @@ again in the catalog that they change. A lease on the aggregator would not do: i
 safe, so the statement turns the variable on and fails with error 1213 after about 10 s.
 
 **Test.** `ReadOnlyTest`.
+
+**Open.** A `LOAD DATA` that runs as a job compares its version with the barrier only at its admission. If its aggregator pauses after that
+and before the job is submitted, the load can still commit.
