@@ -118,22 +118,129 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
+- [An added default that reads a column gives a replica other values (open)](bugs/open/added-default-differs-on-replica.md)
+- [ALTER TABLE with RENAME TO can fail after its other clauses took effect (open)](bugs/open/alter-with-rename-is-not-atomic.md)
+- [A missing object in the middle of the archive is not listed as a gap (open)](bugs/open/archive-damage-is-not-listed.md)
+- [A partition that moves can leave a gap in the log archive (open)](bugs/open/archive-gap-after-move.md)
+- [Starting the log archive waits 81 s for a silent store (open)](bugs/open/archive-start-waits-for-silent-store.md)
+- [One retryable reply of S3 fails a backup (open)](bugs/open/backup-fails-at-retryable-reply.md)
+- [Two clusters can overwrite each other's backup (open)](bugs/open/backup-of-other-cluster.md)
+- [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
+- [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
+- [A blocked cluster command never returns while any table changes (open)](bugs/open/blocked-move-never-warns.md)
+- [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
+- [A cancelled takeover makes a solo leaf commit without its witnesses (open)](bugs/open/cancelled-takeover-leaves-gap.md)
+- [A large cascade must fit in memory (open)](bugs/open/cascade-does-not-spill.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
+- [A channel changes some logged values (open)](bugs/open/channel-changes-logged-values.md)
+- [A channel drops settings of the source's session (open)](bugs/open/channel-drops-session-settings.md)
+- [A lagging channel reports no lag (open)](bugs/open/channel-lag-stays-zero.md)
+- [A running channel loses its password in a rotation of the cluster's secret (open)](bugs/open/channel-loses-password-after-rotation.md)
+- [A channel stalls without the account that started it (open)](bugs/open/channel-of-dropped-account.md)
+- [After FORCE, a channel applies transactions a second time (open)](bugs/open/channel-repeats-rows-after-force.md)
+- [A large or deep JSON document stops a channel (open)](bugs/open/channel-stops-at-json-document.md)
+- [A schema change in the database mysql stops a channel (open)](bugs/open/channel-stops-at-mysql-database.md)
+- [CHECKSUM TABLE differs from MySQL's for equal rows (open)](bugs/open/checksum-differs-from-mysql.md)
+- [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
+- [With the binary log on, a commit reads old rows on a leaf's event loop (open)](bugs/open/commit-reads-disk-on-loop.md)
+- [Computed results keep the display width of TINYINT(1) (open)](bugs/open/computed-tinyint-is-boolean.md)
+- [twinleaf.toml is not read as TOML (open)](bugs/open/configuration-is-not-toml.md)
+- [The source's generated ids are generated again after a cutover (open)](bugs/open/cutover-reuses-generated-ids.md)
+- [One damaged block ends the binary log (open)](bugs/open/damaged-block-ends-binary-log.md)
+- [A solo leaf with a damaged block is never replaced (open)](bugs/open/damaged-solo-leaf-blocks-takeover.md)
+- [Some text results ignore the connection's collation (open)](bugs/open/default-collation-of-some-results.md)
+- [Two ways to set the default isolation level count as an assignment (open)](bugs/open/default-isolation-counts-as-assigned.md)
+- [A degraded leaf that a spare has replaced never takes over (open)](bugs/open/degraded-leaf-cannot-take-over.md)
+- [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
+- [MySQL refuses some definitions of a dump (open)](bugs/open/dump-refused-by-mysql.md)
+- [SIGHUP directly after the start ends a node (open)](bugs/open/early-reload-stops-node.md)
+- [Error messages contain raw bytes (open)](bugs/open/error-messages-have-raw-bytes.md)
+- [Row expiration can resume before a dump is loaded (open)](bugs/open/expiration-during-interrupted-load.md)
+- [A cascade that always times out stops the expiration of its partition (open)](bugs/open/expiration-stops-at-slow-cascade.md)
+- [A failing disk gives a spilled transaction an error that is not retryable (open)](bugs/open/failed-disk-error-is-not-retryable.md)
+- [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
+- [A search for a frequent word gets error 1041 (open)](bugs/open/frequent-word-exceeds-memory.md)
+- [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
+- [Boolean searches with groups differ from MySQL's (open)](bugs/open/fulltext-group-order.md)
+- [A full-text prefix ignores accents in accent-sensitive collations (open)](bugs/open/fulltext-prefix-ignores-accents.md)
+- [SQLAlchemy and Alembic do not see GLOBAL indexes (open)](bugs/open/global-index-is-not-reflected.md)
+- [A read of gtid_executed ignores KILL (open)](bugs/open/gtid-executed-ignores-kill.md)
+- [gtid_purged refuses tagged GTIDs and long sets (open)](bugs/open/gtid-purged-refuses-sets.md)
+- [KEY_COLUMN_USAGE lists the hidden column of an expression (open)](bugs/open/hidden-column-in-key-usage.md)
+- [Views, EXPLAIN and errors reveal hidden names and values (open)](bugs/open/hidden-names-are-revealed.md)
+- [An immutable backup cannot be restored (open)](bugs/open/immutable-backup-cannot-be-restored.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
+- [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
+- [The generated ids of LOAD DATA need not be consecutive (open)](bugs/open/load-ids-not-consecutive.md)
+- [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
+- [A long full-text search can exceed the memory budget (open)](bugs/open/long-fulltext-search-memory.md)
+- [A large or slow load ends the binary log (open)](bugs/open/long-load-ends-binary-log.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
+- [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
+- [A cluster with a lost pair is said to survive the loss of any zone (open)](bugs/open/lost-pair-survives-any-zone.md)
+- [Some statements and views lack a privilege check (open)](bugs/open/missing-privilege-checks.md)
+- [The output of mysqlbinlog fails at CREATE DATABASE (open)](bugs/open/mysqlbinlog-replay-fails.md)
+- [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
+- [DROP, TRUNCATE and RENAME wait for as long as long transactions overlap (open)](bugs/open/overlapping-writers-starve-drop.md)
+- [A point read fails in a large REPEATABLE READ transaction (open)](bugs/open/own-write-read-exceeds-memory.md)
+- [A paused aggregator stops a channel (open)](bugs/open/paused-aggregator-stops-channel.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
+- [A promoted standby lacks three global variables of its source (open)](bugs/open/promotion-drops-global-variables.md)
+- [PROMOTE STANDBY fails with an error that has ended (open)](bugs/open/promotion-fails-with-stale-error.md)
+- [A damaged file changes the storage engine of a leaf with one thread (open)](bugs/open/quarantine-changes-engine.md)
+- [A scan during DROP DATABASE blocks a leaf (open)](bugs/open/range-deletions-stall-leaf.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
+- [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
+- [REMOVE AGGREGATOR fails directly after the exit of that aggregator (open)](bugs/open/remove-aggregator-after-stop.md)
+- [A removed aggregator reads its temporary tables as empty (open)](bugs/open/removed-aggregator-reads-empty-table.md)
+- [The renewal of a base copy deletes the only usable one (open)](bugs/open/renewal-deletes-usable-copy.md)
+- [CHECK REPLICAS reports equal copies as different during an index build (open)](bugs/open/replicas-differ-during-index-build.md)
+- [COM_RESET_CONNECTION replaces the active roles (open)](bugs/open/reset-changes-active-roles.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
+- [The table that a restore fills is visible and writable (open)](bugs/open/restore-exposes-internal-table.md)
+- [RESTORE ... UNTIL restores another moment after a step of a wall clock (open)](bugs/open/restore-until-after-clock-step.md)
+- [A rotation of the source's secret breaks the logins of its standby (open)](bugs/open/rotation-breaks-standby-logins.md)
+- [A damaged footer keeps a leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
+- [Saving a diverged copy can fill the disk (open)](bugs/open/saved-copy-fills-disk.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
+- [Debezium's snapshot is later than its position (open)](bugs/open/snapshot-follows-binary-log-position.md)
+- [A failover ends the snapshots that began during a large commit (open)](bugs/open/snapshot-lost-after-large-commit.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
+- [A leaf that was alone during an upgrade has no witness log (open)](bugs/open/solo-leaf-of-upgrade-has-no-witness-log.md)
+- [A spare leaves both copies in one zone (open)](bugs/open/spare-keeps-pair-in-one-zone.md)
+- [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
+- [A stalled standby shows no error (open)](bugs/open/stalled-standby-has-no-error.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
+- [A standby stops advancing at large rows (open)](bugs/open/standby-stalls-at-large-rows.md)
+- [The status page shows wrong states, latencies and events (open)](bugs/open/status-page-misleads.md)
+- [Some log tails still prevent a takeover after a crash of both leaves (open)](bugs/open/tail-with-possible-effect-prevents-takeover.md)
+- [Two statements confuse a temporary table with the name that it hides (open)](bugs/open/temporary-table-hides-name.md)
+- [A statement that ends with a zero byte is refused (open)](bugs/open/trailing-zero-byte-is-refused.md)
+- [Some statements take an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
+- [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
+- [An aggregator that has not joined silences three alerts (open)](bugs/open/unjoined-aggregator-masks-alerts.md)
+- [UPDATE ... SET g = DEFAULT does not compute a generated column again (open)](bugs/open/update-to-default-keeps-generated-value.md)
+- [Definitions refuse some expressions that MySQL accepts (open)](bugs/open/valid-expressions-refused-in-definitions.md)
+- [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
+
+## Fixed bugs: archive
+
+- [One leaf's wall clock deleted the archive](bugs/fixed/archive/clock-jump-deletes-archive.md)
+- [One damaged old object stopped the archive](bugs/fixed/archive/damaged-last-object.md)
+- [An aborted multipart upload counted as a base copy](bugs/fixed/archive/empty-completion.md)
+- [Expiry deleted the log that the base copies needed](bugs/fixed/archive/expiry-deletes-log-of-base-copy.md)
+- [Expiry deleted backups below the archive's prefix](bugs/fixed/archive/expiry-deletes-nested-backup.md)
+- [A gap without a failed request renewed no base copy](bugs/fixed/archive/gap-keeps-base-copy.md)
+- [With many streams, a failover stopped the archive and restores timed out](bugs/fixed/archive/inventory-of-many-streams.md)
+- [A remount of the archive's directory lost objects](bugs/fixed/archive/unmounted-directory.md)
+- [RESTORE ... UNTIL omitted a schema change from an outage of the store](bugs/fixed/archive/until-omits-schema-change.md)
 
 ## Fixed bugs: clients
 
@@ -200,6 +307,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: limits
 
+- [One JSON document took each aggregator past its memory limit](bugs/fixed/limits/binary-log-parses-large-document.md)
 - [The binary log stopped at a transaction that exceeded the aggregator's memory](bugs/fixed/limits/binary-log-stops-at-large-transaction.md)
 - [A catalog of many megabytes exceeded a small memory limit](bugs/fixed/limits/catalog-memory.md)
 - [A burst of wide commits caused failovers](bugs/fixed/limits/commit-burst-causes-failover.md)
@@ -229,13 +337,18 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A program repeated an ENUM's members for each reference](bugs/fixed/limits/program-repeats-members.md)
 - [Overlapping range locks took uncounted memory](bugs/fixed/limits/range-lock-memory.md)
 - [Many waiters for a range stalled their leaf](bugs/fixed/limits/range-waiters-stall-leaf.md)
+- [A rebuild of large rows took the only copy to twice its memory limit](bugs/fixed/limits/rebuild-memory.md)
 - [One REGEXP_REPLACE caused a failover](bugs/fixed/limits/regexp-replace-failover.md)
 - [A leaf shed statements without overload](bugs/fixed/limits/request-limit-sustains-itself.md)
 - [The state of idle connections was not counted](bugs/fixed/limits/session-state-memory.md)
+- [Lookups in an old snapshot blocked the event loop](bugs/fixed/limits/snapshot-fills-stall-leaf.md)
+- [The history for REPEATABLE READ snapshots had no limit in bytes](bugs/fixed/limits/snapshot-history-memory.md)
 - [An overloaded leaf never shed multi-row writes](bugs/fixed/limits/survivor-never-sheds-writes.md)
+- [Table files took the descriptors that the log needs](bugs/fixed/limits/table-files-exhaust-descriptors.md)
 - [Unread results of many leaves exceeded the memory limit](bugs/fixed/limits/unread-fan-out-memory.md)
 - [An update of 18 MB exceeded a budget of 32 MiB](bugs/fixed/limits/update-holds-rows-three-times.md)
 - [The expressions of a materialized view ignored the memory limit and blocked the event loop](bugs/fixed/limits/view-expressions-ran-without-a-host.md)
+- [A view with `MAX` of long texts kept them in the leaves' memory](bugs/fixed/limits/view-keys-stayed-in-memory.md)
 - [The merge of a materialized view needed more memory than the leaf had](bugs/fixed/limits/view-merge-exceeded-memory.md)
 - [One SELECT overflowed the stack](bugs/fixed/limits/window-stack-overflow.md)
 - [A write during `ALTER TABLE` evaluated the new columns on the event loop](bugs/fixed/limits/write-during-alter-blocked-the-event-loop.md)
@@ -324,8 +437,13 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: replication
 
 - [The binary log omitted the values that a schema change computes](bugs/fixed/replication/binary-log-omits-computed-values.md)
+- [The binary log omitted the rows of RESTORE TABLE](bugs/fixed/replication/binary-log-omits-restored-table.md)
+- [The binary log omitted the settings of a schema change](bugs/fixed/replication/binary-log-omits-session-settings.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
 - [A channel from MySQL diverged without an error](bugs/fixed/replication/channel-diverges-from-mysql.md)
+- [A channel dropped the rows of an XA transaction](bugs/fixed/replication/channel-drops-xa-transaction.md)
+- [A channel stored other values if a column's type differed](bugs/fixed/replication/channel-ignores-column-types.md)
+- [A channel ran cascades that its source did not](bugs/fixed/replication/channel-runs-cascades-that-source-lacks.md)
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
@@ -335,6 +453,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
+- [A replica resumed in a new binary log](bugs/fixed/replication/replica-resumes-in-new-log.md)
+- [After a second dump, a channel skipped transactions](bugs/fixed/replication/second-dump-skips-transactions.md)
 - [The process list showed SOURCE_PASSWORD](bugs/fixed/replication/source-password-in-process-list.md)
 - [A channel sent its password in clear text despite SOURCE_SSL = 1](bugs/fixed/replication/source-password-without-tls.md)
 - [A solo leaf chose a witness in its own failure domain](bugs/fixed/replication/witness-in-own-domain.md)
@@ -352,12 +472,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A cascade skipped the hidden columns of a schema change](bugs/fixed/schema/cascade-during-conversion.md)
 - [Schema changes ignored LOCK TABLES on the tables that they do not name](bugs/fixed/schema/change-ignores-table-lock.md)
 - [A transaction stored two defaults of one column](bugs/fixed/schema/default-changes-in-transaction.md)
+- [Rows expired while a dump was loaded](bugs/fixed/schema/expiration-during-dump-load.md)
+- [Row expiration ignored `read_only`](bugs/fixed/schema/expiration-ignores-read-only.md)
 - [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)
 - [Row expiration trusted the wall clock of one leaf](bugs/fixed/schema/expiration-trusts-one-clock.md)
 - [A GLOBAL index prevented a foreign key to a reference or unsharded table](bugs/fixed/schema/global-index-refuses-foreign-key.md)
 - [IGNORE skipped rows for a schema job's temporary constraints](bugs/fixed/schema/ignore-temporary-checks.md)
 - [A busy or very large row kept a schema job from ending](bugs/fixed/schema/job-batch-timeouts.md)
 - [A schema job filled the disks of a pair](bugs/fixed/schema/job-fills-disk.md)
+- [A job never ended while two leaves could not reach each other](bugs/fixed/schema/job-hangs-on-leaf-link.md)
 - [Some retry loops of jobs had no end, and one ended too early](bugs/fixed/schema/job-retry-loops.md)
 - [A schema job could stop one master after another](bugs/fixed/schema/job-stops-each-master.md)
 - [A transaction got error 1235 while the columns of its table were reordered](bugs/fixed/schema/kept-default-after-reorder.md)
@@ -521,6 +644,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A schema job's table lock made a client the victim of a deadlock](bugs/fixed/transactions/deadlock-through-table-lock.md)
 - [Idle holders of a shared lock hid a deadlock](bugs/fixed/transactions/deadlock-with-many-holders.md)
 - [Detaching or stopping a leaf ended the snapshots on it](bugs/fixed/transactions/detach-ends-snapshots.md)
+- [Rows expired under `LOCK TABLES`](bugs/fixed/transactions/expiration-under-table-lock.md)
 - [Generated ids stayed below an explicit one after a failover](bugs/fixed/transactions/explicit-id-during-failover.md)
 - [A counter update without a match kept no lock under REPEATABLE READ](bugs/fixed/transactions/failed-comparison-keeps-no-lock.md)
 - [A refused large write kept its staged parts](bugs/fixed/transactions/fenced-write-keeps-parts.md)
@@ -573,3 +697,4 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that skipped a map version raised no fencing barrier](bugs/fixed/transactions/user-lock-skipped-map-version.md)
 - [A write with error 1180 committed under the next GET_LOCK holder](bugs/fixed/transactions/user-lock-unknown-outcome.md)
 - [The merge of a materialized view ended a table lock](bugs/fixed/transactions/view-merge-ends-table-lock.md)
+- [A paused aggregator wrote after `read_only` was on](bugs/fixed/transactions/write-after-read-only.md)

@@ -1,0 +1,10 @@
+# A schema change in the database mysql stops a channel (open)
+
+**Found by** an independent model-run test of the binary log and the channels.
+
+**Symptom.** `TRUNCATE` or `CREATE TABLE` in the source's database `mysql`, as in a load of the time zone tables, stops the
+channel, although the manual says that it omits that database.
+
+**Cause,** from reading the code. `ChannelApplier::AddEvent` filters only row events.
+
+**Test.** No test shows this bug yet.

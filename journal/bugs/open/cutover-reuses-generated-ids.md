@@ -1,0 +1,11 @@
+# The source's generated ids are generated again after a cutover (open)
+
+**Found by** an independent model-run test of the binary log and the channels.
+
+**Symptom.** The source inserted and deleted 50 rows within one batch of the channel. After the cutover, Twinleaf generated one
+of their ids again.
+
+**Cause,** from reading the code. `RowApplier::AddNetChange` cancels an insertion against a later transaction's deletion, so the
+id never raises the table's `AUTO_INCREMENT`.
+
+**Test.** No test shows this bug yet.

@@ -1,0 +1,11 @@
+# Two ways to set the default isolation level count as an assignment (open)
+
+**Found by** a review of the [fix for chained transactions](../fixed/transactions/chained-summary-locks.md); it was not run.
+
+**Symptom.** After `SET GLOBAL transaction_isolation = DEFAULT` or `SET @@transaction_isolation = DEFAULT`, a grouped `INSERT
+... SELECT` does not lock its source rows.
+
+**Cause,** from reading the code. Both statements store the default level as if the client had chosen READ COMMITTED, which
+turns those locks off.
+
+**Test.** No test shows this bug yet.
