@@ -91,8 +91,8 @@ bool HasImplicitTimestampAttributes(std::span<const std::string> tokens) {
 struct ReferenceClause {
   size_t start = 0;
   size_t end = 0;
-  bool is_in_column = false;
-  bool has_action = false;  // CASCADE or SET NULL.
+  std::optional<size_t> foreign_index;  // Of the token FOREIGN, which a column definition lacks.
+  bool has_action = false;              // CASCADE or SET NULL.
 };
 
 // `tokens` must be those of a valid statement.
@@ -101,14 +101,14 @@ std::vector<ReferenceClause> ListReferenceClauses(std::span<const std::string> t
     return index < tokens.size() && tokens[index] == word;
   };
   std::vector<ReferenceClause> clauses;
-  bool is_table_constraint = false;
+  std::optional<size_t> foreign_index;
   for (size_t i = 1; i < tokens.size(); ++i) {
     if (tokens[i - 1] == ".") continue;
-    if (tokens[i] == "foreign") is_table_constraint = tokens[i - 1] != "drop";
+    if (tokens[i] == "foreign" && tokens[i - 1] != "drop") foreign_index = i;
     if (tokens[i] != "references") continue;
     ReferenceClause& clause = clauses.emplace_back();
     clause.start = i;
-    clause.is_in_column = !std::exchange(is_table_constraint, false);
+    clause.foreign_index = std::exchange(foreign_index, std::nullopt);
     size_t end = i + (is_word(i + 2, ".") ? 4 : 2);
     if (is_word(end, "(")) end = std::ranges::find(tokens.subspan(end), ")") - tokens.begin() + 1;
     if (is_word(end, "match")) end += 2;
@@ -119,16 +119,6 @@ std::vector<ReferenceClause> ListReferenceClauses(std::span<const std::string> t
     clause.end = std::min(end, tokens.size());
   }
   return clauses;
-}
-
-// MySQL 8.4 ignores them. As keys, they would also take the generated names of the real keys.
-void RemoveColumnReferences(sql::Dialect dialect, std::string& text) {
-  const std::vector<std::string_view> tokens = ListTokens(text, dialect);
-  for (const ReferenceClause& clause : ListReferenceClauses(ListLowerCaseTokens(text, dialect))) {
-    for (size_t i = clause.start; clause.is_in_column && i < clause.end; ++i) {
-      std::fill_n(text.begin() + (tokens[i].data() - text.data()), tokens[i].size(), ' ');
-    }
-  }
 }
 
 catalog::TablePointer FindTable(const SourceStatement& statement, const sql::TableName& table,
@@ -157,6 +147,28 @@ bool IgnoresForeignKeys(const SourceStatement& statement, std::span<const std::s
   return statement.is_nonatomic;
 }
 
+// Removes the keys that MySQL 8.4 ignores and that would take the generated names of real keys. As
+// in MySQL, the index of a FOREIGN KEY remains. `tokens` are those of `text`.
+void RemoveIgnoredKeys(const SourceStatement& statement, std::span<const std::string> tokens,
+                       std::string& text) {
+  const std::vector<std::string_view> ranges =
+      ListTokens(text, GetDialect(statement.sql_mode_flags));
+  const auto remove_tokens = [&](size_t start, size_t end) {
+    for (size_t i = start; i < end; ++i) {
+      std::fill_n(text.begin() + (ranges[i].data() - text.data()), ranges[i].size(), ' ');
+    }
+  };
+  const bool ignores_all_keys = IgnoresForeignKeys(statement, tokens);
+  for (const ReferenceClause& clause : ListReferenceClauses(tokens)) {
+    if (const std::optional<size_t> index = clause.foreign_index) {
+      const bool is_named = *index >= 2 && tokens[*index - 2] == "constraint";
+      if (!ignores_all_keys || is_named) continue;
+      remove_tokens(*index - (tokens[*index - 1] == "constraint" ? 1 : 0), *index + 1);
+    }
+    remove_tokens(clause.start, clause.end);
+  }
+}
+
 // If MySQL 8.4 rebuilds a table while it renames it, InnoDB keeps the keys of children on the
 // former name, although their definitions have the new one. The log does not have the chosen
 // algorithm.
@@ -179,7 +191,7 @@ Status CheckSameForeignKeys(const SourceStatement& statement, const sql::DdlStat
   const auto* creation = std::get_if<sql::CreateTable>(&change.command);
   if (creation != nullptr && FindTable(statement, creation->table, catalog)) return OkStatus();
   for (const ReferenceClause& clause : ListReferenceClauses(tokens)) {
-    if (clause.has_action && (clause.is_in_column || IgnoresForeignKeys(statement, tokens))) {
+    if (clause.has_action && (!clause.foreign_index || IgnoresForeignKeys(statement, tokens))) {
       return MakeUnsupportedError("a referential action that the source ignores");
     }
   }
@@ -320,7 +332,7 @@ StatusOr<std::string> SourceStatement::TranslateSchemaChange(
   const std::vector<std::string> tokens = ListLowerCaseTokens(result, dialect);
   TL_RETURN_IF_ERROR(CheckSameForeignKeys(*this, *change, tokens, catalog));
   TL_RETURN_IF_ERROR(CheckSameEffect(*this, tokens));
-  RemoveColumnReferences(dialect, result);
+  RemoveIgnoredKeys(*this, tokens, result);
   const auto* creation = std::get_if<sql::CreateDatabase>(&change->command);
   if (creation == nullptr || !creation->text.character_set.empty() ||
       !creation->text.collation.empty()) {

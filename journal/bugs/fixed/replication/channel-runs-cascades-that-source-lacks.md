@@ -10,9 +10,10 @@ statement, created keys for `REFERENCES` in a column definition, and always move
 
 **Fix.** MySQL 8 logs an XID only with the schema changes and transactions of InnoDB. So a referential action in a statement
 without one stops the channel, and a transaction without one runs no cascade. That needs no stored engine, and also covers tables
-from a dump and `default_storage_engine`, which is not logged. `REFERENCES` in a column definition is removed. A rename that may
-rebuild the parent of a referential action stops the channel. The first attempt required `foreign_key_checks = 0` for that, but
-MySQL 8.4 also loses the cascade with checks on and with `FORCE`, while `SHOW CREATE TABLE` shows the new name.
+from a dump and `default_storage_engine`, which is not logged. `REFERENCES` in a column definition is removed, and an unnamed key
+of another engine becomes an index, so generated names equal the source's. A rename that may rebuild the parent of a referential
+action stops the channel. The first attempt required `foreign_key_checks = 0` for that, but MySQL 8.4 also loses the cascade with
+checks on and with `FORCE`, while `SHOW CREATE TABLE` shows the new name.
 
 **Cost.** Such a rename with a second clause and without `ALGORITHM = INSTANT` stops the channel even if MySQL has not rebuilt the
 table.
