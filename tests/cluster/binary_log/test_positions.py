@@ -8,7 +8,6 @@ import pytest
 
 from tests.cluster.binary_log.replica import get_position, list_gtid_numbers, read_log
 from tests.cluster.harness import query, wait_until
-from tests.cluster.limits.test_function_limits import get_peak_memory
 
 DECODED_ROWS = ("--verbose", "--base64-output=DECODE-ROWS")
 # Of Debezium, Maxwell and mysql-binlog-connector-java, with the last value of the first row.
@@ -152,8 +151,8 @@ def test_position_after_a_document_of_many_elements_needs_little_memory(start_cl
         query(writer, "CREATE DATABASE d")
         query(writer, "CREATE TABLE d.t (samples JSON)")
         query(writer, "SET GLOBAL log_bin = ON")
-        initial_memory = get_peak_memory(cluster, "aggregator-1")
+        initial_memory = cluster.get_peak_memory("aggregator-1")
         query(writer, "INSERT INTO d.t VALUES (CONCAT('[', REPEAT('0,', 3000000), '0]'))")
         get_position(reader)
     # It can encode the row for the index and for the position. A parsed document takes 240 MB.
-    assert get_peak_memory(cluster, "aggregator-1") - initial_memory < 170 << 20
+    assert cluster.get_peak_memory("aggregator-1") - initial_memory < 170 << 20
