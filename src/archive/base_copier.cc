@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "archive/base_copy.h"
 #include "archive/range_reader.h"
+#include "archive/recovery_point.h"
 #include "archive/settings.h"
 #include "base/errors.h"
 #include "transaction/log/metadata.h"
@@ -16,6 +18,8 @@ namespace {
 
 // Of one leaf thread, before compression.
 constexpr size_t kMaxBytesPerMicrosecond = 20;
+// A recovery point that is this much later than a base copy covers all changes in it.
+constexpr Duration kMinCopyOverlap = std::chrono::minutes(1);
 
 // A standby copies no metadata, so it could not complete such a row.
 bool HasPartialRow(const storage::Metadata& metadata) {
@@ -55,6 +59,20 @@ StatusOr<std::vector<PartitionId>> ListOutdatedPartitions(const ShardResources& 
   }
   outdated_ids.insert(outdated_ids.end(), unverified_ids.begin(), unverified_ids.end());
   return outdated_ids;
+}
+
+// Deletes the previous copies of those `partitions` whose latest copy a standby can use.
+Status DeleteSupersededCopies(const ArchiveFiles& files, std::span<const PartitionId> partitions) {
+  TL_ASSIGN_OR_RETURN(auto copies, ListAllBaseCopies(files.location()));
+  for (const PartitionId id : partitions) {
+    if (copies[id].size() < 2) continue;
+    const BaseCopy& latest = copies[id].front();
+    TL_ASSIGN_OR_RETURN(const std::optional<RecoveryPoint> point, FindRecoveryPoint(files));
+    if (point && point->wall_time() > latest.wall_time + CountMicroseconds(kMinCopyOverlap)) {
+      TL_RETURN_IF_ERROR(DeleteEarlierCopies(files.location(), latest));
+    }
+  }
+  return OkStatus();
 }
 
 Status RenewBaseCopy(const ShardResources& resources, const ArchiveFiles& files,
@@ -97,7 +115,7 @@ Status RenewBaseCopies(const ShardResources& resources, const ArchiveFiles& file
   const std::string stream = files.MakeStreamName(stream_id);
   TL_ASSIGN_OR_RETURN(const std::vector<PartitionId> outdated_ids,
                       ListOutdatedPartitions(resources, files, stream, max_age, partitions));
-  Status status;
+  Status status = DeleteSupersededCopies(files, partitions);
   for (const PartitionId id : outdated_ids) {
     status.Update(RenewBaseCopy(resources, files, stream, id, is_primary));
   }

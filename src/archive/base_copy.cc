@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -37,15 +39,19 @@ std::optional<BaseCopy> ParseFileName(const std::string& name) {
   return is_valid ? std::optional(copy) : std::nullopt;
 }
 
-Status DeleteEarlierCopies(const Location& location, const BaseCopy& latest, io::Disk& disk) {
-  TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location.ListDirectory(""));
-  for (const std::string& name : names) {
-    const std::optional<BaseCopy> copy = ParseFileName(name);
-    if (copy.has_value() && copy->partition == latest.partition && *copy < latest) {
-      TL_RETURN_IF_ERROR(disk.RemoveFile(location.GetPath(name)));
+// Includes partial files. `kept_name` can be empty.
+Status DeleteEarlierFiles(const Location& location, const BaseCopy& latest,
+                          std::string_view kept_name) {
+  return location.RunOnWorker([&](io::Disk& disk) -> Status {
+    TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location.ListDirectory(""));
+    for (const std::string& name : names) {
+      const std::optional<BaseCopy> copy = ParseFileName(name);
+      if (copy && copy->partition == latest.partition && *copy < latest && name != kept_name) {
+        TL_RETURN_IF_ERROR(disk.RemoveFile(location.GetPath(name)));
+      }
     }
-  }
-  return OkStatus();
+    return OkStatus();
+  });
 }
 
 }  // namespace
@@ -59,19 +65,29 @@ const LogRange* FindContinuation(const Inventory& inventory, const BaseCopy& cop
                                     GetReplayStart(copy));
 }
 
-StatusOr<std::map<PartitionId, BaseCopy>> ListBaseCopies(const Location& location) {
-  std::map<PartitionId, BaseCopy> copies;
+StatusOr<std::map<PartitionId, std::vector<BaseCopy>>> ListAllBaseCopies(const Location& location) {
+  std::map<PartitionId, std::vector<BaseCopy>> copies;
   TL_RETURN_IF_ERROR(location.RunOnWorker([&](io::Disk&) -> Status {
     TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location.ListDirectory(""));
     for (const std::string& name : names) {
       const std::optional<BaseCopy> copy = ParseFileName(name);
-      if (copy.has_value() && MakeFileName(*copy) == name && *copy > copies[copy->partition]) {
-        copies[copy->partition] = *copy;
-      }
+      if (copy && MakeFileName(*copy) == name) copies[copy->partition].push_back(*copy);
     }
     return OkStatus();
   }));
+  for (auto& [id, partition_copies] : copies) std::ranges::sort(partition_copies, std::greater());
   return copies;
+}
+
+StatusOr<std::map<PartitionId, BaseCopy>> ListBaseCopies(const Location& location) {
+  TL_ASSIGN_OR_RETURN(const auto copies, ListAllBaseCopies(location));
+  std::map<PartitionId, BaseCopy> latest_copies;
+  for (const auto& [id, partition_copies] : copies) latest_copies[id] = partition_copies.front();
+  return latest_copies;
+}
+
+Status DeleteEarlierCopies(const Location& location, const BaseCopy& copy) {
+  return DeleteEarlierFiles(location, copy, {});
 }
 
 // The file has a block with the metadata, blocks with rows, and an empty block.
@@ -94,11 +110,17 @@ Status WriteBaseCopy(const Location& location, const BaseCopy& copy, storage::Ro
     }));
     TL_RETURN_IF_ERROR(pace(scan.rows().size()));
   }
-  return location.RunOnWorker([&](io::Disk& disk) -> Status {
+  TL_RETURN_IF_ERROR(location.RunOnWorker([&](io::Disk&) -> Status {
     TL_RETURN_IF_ERROR(WriteBlock({}, *file, file_size));
-    TL_RETURN_IF_ERROR(location.PublishFile(name, *file));
-    return DeleteEarlierCopies(location, copy, disk);
+    return location.PublishFile(name, *file);
+  }));
+  TL_ASSIGN_OR_RETURN(auto all_copies, ListAllBaseCopies(location));
+  const std::vector<BaseCopy>& copies = all_copies[copy.partition];
+  const auto previous = std::ranges::find_if(copies, [&](const BaseCopy& other) {
+    return other < copy && other.timeline == copy.timeline;
   });
+  return DeleteEarlierFiles(location, copy,
+                            previous == copies.end() ? "" : MakeFileName(*previous));
 }
 
 StatusOr<BaseCopyReader> BaseCopyReader::Open(const Location& location, const BaseCopy& copy) {

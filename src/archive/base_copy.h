@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "archive/inventory.h"
 #include "archive/location.h"
@@ -35,13 +36,20 @@ uint64_t GetReplayStart(const BaseCopy& copy);
 // Returns the range that continues `copy`. See Inventory::FindContinuation().
 const LogRange* FindContinuation(const Inventory& inventory, const BaseCopy& copy);
 
+// Returns the complete copies of each partition that has one, the latest first.
+StatusOr<std::map<PartitionId, std::vector<BaseCopy>>> ListAllBaseCopies(const Location& location);
 // Returns the latest complete copy of each partition that has one.
 StatusOr<std::map<PartitionId, BaseCopy>> ListBaseCopies(const Location& location);
 
 // Writes the present state of the partition in `store`, which is at `copy.position`, and then
-// deletes the partition's earlier copies. `pace` gets the size of each block; it may wait or fail.
+// deletes the partition's earlier copies but the previous one of its timeline. A standby needs that
+// one until a recovery point follows `copy`. `pace` gets the size of each block; it may wait or
+// fail.
 Status WriteBaseCopy(const Location& location, const BaseCopy& copy, storage::RowStore& store,
                      absl::FunctionRef<Status(size_t)> pace);
+
+// Deletes the copies of the partition of `copy` that precede it.
+Status DeleteEarlierCopies(const Location& location, const BaseCopy& copy);
 
 // Reads the blocks of a base copy. Returns errors::kCorruption if the file is damaged or
 // incomplete.

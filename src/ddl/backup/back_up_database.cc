@@ -62,12 +62,14 @@ class BackupWriter {
     manifest_.mutable_account_entries()->insert(accounts.begin(), accounts.end());
     TL_RETURN_IF_ERROR(StartArchivePosition());
     TL_RETURN_IF_ERROR(job_.Start([&](ChangeBuilder& builder) { return Plan(database, builder); }));
-    context_.set_job_id(job_.id());
+    // It only names the files. The job's own id can equal that of another cluster's backup.
+    context_.set_job_id((*job_.resources().environment.random)());
     context_.set_checksum_seed((*job_.resources().environment.random)());
-    Status status = files_.ReserveDirectory(job_.id());
+    Status status = files_.ReserveDirectory(context_.job_id());
     if (status.ok()) {
       status = WriteFiles();
-      files_.ReleaseDirectory(job_.id(), status.ok() ? manifest_ : Manifest()).IgnoreError();
+      files_.ReleaseDirectory(context_.job_id(), status.ok() ? manifest_ : Manifest())
+          .IgnoreError();
     }
     // The end of the change log needs every partition, so a failure is reported without it. A
     // backup with a manifest is complete, even if its job was cancelled after that.
@@ -220,7 +222,7 @@ class BackupWriter {
       get_segment(id).Clear();
       get_segment(id).set_checksum_seed(scan.GetChecksumSeed(id));
     }
-    SegmentWriter writer(files_, job_.id(), fmt::format("changes-{}", attempt_number));
+    SegmentWriter writer(files_, context_.job_id(), fmt::format("changes-{}", attempt_number));
     TL_RETURN_IF_ERROR(
         execution::RunBackupScan(client_, scan, partitions, [&](const BackupBlock& block) {
           if (block.partition >= partitions.size()) {

@@ -90,54 +90,61 @@ class RoundPlanner {
       if (progress.is_copy_loaded() && progress.applied_timestamp() == round.point.timestamp()) {
         continue;
       }
-      TL_ASSIGN_OR_RETURN(round.tasks.emplace_back(), PlanTask(round.point, id));
+      round.tasks.push_back(PlanTask(round.point, id));
+      if (round.tasks.back().runs().empty() && copies_.empty()) {
+        TL_ASSIGN_OR_RETURN(copies_, archive::ListAllBaseCopies(files_.location()));
+        if (copies_.empty()) return MakeMissingCopyError(id);
+      }
     }
-    TL_RETURN_IF_ERROR(
-        RunInParallel(resources_.environment.loop, round.tasks.size(), kConcurrentReadCount,
-                      [&](size_t index) { return CheckBaseCopy(round.tasks[index]); }));
+    TL_RETURN_IF_ERROR(RunInParallel(
+        resources_.environment.loop, round.tasks.size(), kConcurrentReadCount, [&](size_t index) {
+          StandbyTask& task = round.tasks[index];
+          return task.runs().empty() ? AddBaseCopy(round.point, task) : OkStatus();
+        }));
     return round;
   }
 
-  StatusOr<StandbyTask> PlanTask(const RecoveryPoint& point, PartitionId id) {
+  static bool ReachesPoint(const LogRange* range, const RecoveryPoint& point, PartitionId id) {
+    return range != nullptr && range->timeline == point.timelines(static_cast<int>(id)) &&
+           range->closed_timestamp >= point.timestamp();
+  }
+
+  // The task has no runs if it needs a base copy.
+  StandbyTask PlanTask(const RecoveryPoint& point, PartitionId id) const {
     const StandbyProgress& progress = progress_[id];
-    const uint64_t timeline = point.timelines(static_cast<int>(id));
-    const auto reaches_point = [&](const LogRange* range) {
-      return range != nullptr && range->timeline == timeline &&
-             range->closed_timestamp >= point.timestamp();
-    };
     StandbyTask task;
-    const LogRange* range = inventory_.FindContinuation(
-        id, progress.timeline(), progress.applied_lsn(), progress.applied_timestamp());
-    if (!progress.is_copy_loaded() || !reaches_point(range)) {
-      if (copies_.empty()) {
-        TL_ASSIGN_OR_RETURN(copies_, archive::ListBaseCopies(files_.location()));
-      }
-      range = copies_.contains(id) ? FindContinuation(inventory_, copies_.at(id)) : nullptr;
-      if (!reaches_point(range)) return MakeMissingCopyError(id);
-      const archive::BaseCopy& copy = copies_.at(id);
-      task.mutable_base_copy()->set_timeline(copy.timeline);
-      task.mutable_base_copy()->set_epoch(copy.position.epoch);
-      task.mutable_base_copy()->set_lsn(copy.position.lsn);
-      task.mutable_base_copy()->set_wall_time(copy.wall_time);
-    }
     task.set_partition(id);
     *task.mutable_progress() = progress;
     *task.mutable_settings() = settings_;
     task.set_target_timestamp(point.timestamp());
     task.set_target_wall_time(point.wall_time());
-    task.mutable_runs()->Assign(range->runs.begin(), range->runs.end());
+    const LogRange* range = inventory_.FindContinuation(
+        id, progress.timeline(), progress.applied_lsn(), progress.applied_timestamp());
+    if (progress.is_copy_loaded() && ReachesPoint(range, point, id)) {
+      task.mutable_runs()->Assign(range->runs.begin(), range->runs.end());
+    }
     return task;
   }
 
-  // Fails if the task's base copy can have changes above its target.
-  Status CheckBaseCopy(const StandbyTask& task) const {
-    if (!task.has_base_copy()) return OkStatus();
-    TL_ASSIGN_OR_RETURN(const auto reader, archive::BaseCopyReader::Open(
-                                               files_.location(), copies_.at(task.partition())));
-    const transaction::MetadataKey key(transaction::MetadataKind::kCeiling);
-    return FindMetadata<uint64_t>(reader.metadata(), key).value_or(0) <= task.target_timestamp()
-               ? OkStatus()
-               : MakeMissingCopyError(task.partition());
+  // Adds the latest base copy that the log continues up to `point`, and that has no later change.
+  Status AddBaseCopy(const RecoveryPoint& point, StandbyTask& task) const {
+    const PartitionId id = task.partition();
+    if (!copies_.contains(id)) return MakeMissingCopyError(id);
+    for (const archive::BaseCopy& copy : copies_.at(id)) {
+      const LogRange* range = FindContinuation(inventory_, copy);
+      if (!ReachesPoint(range, point, id)) continue;
+      TL_ASSIGN_OR_RETURN(const auto reader,
+                          archive::BaseCopyReader::Open(files_.location(), copy));
+      const transaction::MetadataKey key(transaction::MetadataKind::kCeiling);
+      if (FindMetadata<uint64_t>(reader.metadata(), key).value_or(0) > point.timestamp()) continue;
+      task.mutable_base_copy()->set_timeline(copy.timeline);
+      task.mutable_base_copy()->set_epoch(copy.position.epoch);
+      task.mutable_base_copy()->set_lsn(copy.position.lsn);
+      task.mutable_base_copy()->set_wall_time(copy.wall_time);
+      task.mutable_runs()->Assign(range->runs.begin(), range->runs.end());
+      return OkStatus();
+    }
+    return MakeMissingCopyError(id);
   }
 
   Status MakeMissingCopyError(PartitionId id) const {
@@ -154,7 +161,7 @@ class RoundPlanner {
   archive::Settings settings_;
   archive::ArchiveFiles files_;
   archive::Inventory inventory_{std::vector<archive::Run>()};
-  std::map<PartitionId, archive::BaseCopy> copies_;  // Read on demand.
+  std::map<PartitionId, std::vector<archive::BaseCopy>> copies_;  // Read on demand.
 };
 
 }  // namespace

@@ -390,6 +390,16 @@ TEST_F(PointInTimeRestoreTest, HealthyArchiveNeedsNoRetainedLog) {
   EXPECT_EQ(RestoreCopy(ReadTime()), "OK 60");
 }
 
+TEST_F(PointInTimeRestoreTest, BackupRespectsTheReservationOfAnotherClusterWithTheSameJobId) {
+  StartSmallCluster();
+  const std::string path =
+      fmt::format("bucket/base/running-{}", GetState().catalog().version() + 1);
+  ASSERT_EQ(bucket_->CreateDirectories("bucket/base"), OkStatus());
+  ASSERT_EQ(bucket_->OpenFile(path, io::Disk::OpenMode::kCreateIfMissing).status(), OkStatus());
+  EXPECT_THAT(Query("BACKUP DATABASE shop TO 's3://bucket/base'"), HasSubstr("already exists"));
+  EXPECT_THAT(ListArchiveFiles("/base/"), testing::ElementsAre(path));
+}
+
 TEST_F(PointInTimeRestoreTest, BackupsBelowTheArchiveDoNotExpire) {
   StartSmallCluster();
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
@@ -415,7 +425,9 @@ TEST_F(PointInTimeRestoreTest, ExpiredObjectsAreDeleted) {
   // The base copies need the objects from 10 s before their time on.
   const size_t object_count = ListArchiveFiles("/log/log-").size();
   EXPECT_LT(object_count, 35);
-  EXPECT_LT(bucket_->disk().ListFiles().size() - point_count - object_count, 10);
+  const size_t copy_count = ListArchiveFiles("/copy-").size();
+  EXPECT_LE(copy_count, 4);
+  EXPECT_LT(bucket_->disk().ListFiles().size() - point_count - object_count - copy_count, 8);
   EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("lacks the log of partition 0 from the time"));
   BackUp("later");
   EXPECT_EQ(RestoreCopy(ReadTime(), "later"), "OK 1");

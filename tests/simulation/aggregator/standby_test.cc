@@ -319,6 +319,30 @@ TEST_F(StandbyTest, PromotionNeedsTheClusterVersionOfTheLastWrites) {
   EXPECT_EQ(Query("SELECT id FROM t"), "1");
 }
 
+TEST_F(StandbyTest, SourceCanBeLostJustAfterTheRenewalOfABaseCopy) {
+  StartSource();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t VALUES (1), (2), (3)");
+  Execute("SET GLOBAL log_archive_expire_seconds = 80");
+  const std::vector<std::string> first_copies = ListArchiveFiles("/copy-");
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return ListArchiveFiles("/copy-") != first_copies; }));
+  cluster_->RunFor(20ms);
+  SwitchToNewStandby();
+  PromoteStandby();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "3");
+}
+
+TEST_F(StandbyTest, PreviousBaseCopyIsDeletedMinutesAfterTheRenewal) {
+  StartSource();
+  const std::vector<std::string> first_copies = ListArchiveFiles("/copy-");
+  for (simulation::SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(25h);
+  cluster_->RunFor(5min + 10s);
+  EXPECT_EQ(ListArchiveFiles("/copy-").size(), 2 * first_copies.size());
+  cluster_->RunFor(5min);
+  EXPECT_THAT(ListArchiveFiles("/copy-"),
+              AllOf(testing::SizeIs(first_copies.size()), testing::Not(Contains(first_copies[0]))));
+}
+
 TEST_F(StandbyTest, FollowsTheRestoreOfALostPair) {
   options_.leaf_count = 4;
   StartSource();
