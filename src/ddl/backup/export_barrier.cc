@@ -1,6 +1,7 @@
 #include "ddl/backup/export_barrier.h"
 
 #include <chrono>
+#include <map>
 #include <optional>
 
 #include "archive/base_copy.h"
@@ -15,11 +16,9 @@ namespace {
 constexpr Duration kLoadTimeout = std::chrono::seconds(3);
 
 // Returns the first partition that a restore would not bring to `timestamp`, if there is one.
-StatusOr<std::optional<PartitionId>> FindLatePartition(const archive::ArchiveFiles& files,
-                                                       const topology::ClusterMap& map,
-                                                       uint64_t timestamp) {
-  TL_ASSIGN_OR_RETURN(const auto copies, archive::ListBaseCopies(files.location()));
-  TL_ASSIGN_OR_RETURN(const archive::Inventory inventory, files.ReadInventory());
+std::optional<PartitionId> FindLatePartition(const std::map<PartitionId, archive::BaseCopy>& copies,
+                                             const archive::Inventory& inventory,
+                                             const topology::ClusterMap& map, uint64_t timestamp) {
   for (PartitionId id = 0; id < map.partition_count(); ++id) {
     // A restore stops at a gap after the base copy. Without a base copy, it is refused.
     const archive::LogRange* range =
@@ -45,26 +44,37 @@ StatusOr<uint64_t> WaitForExport(const Resources& resources, Duration timeout,
   const uint64_t timestamp = resources.data_client->ReadClock();
   const io::Clock& clock = *resources.environment.clock;
   const MonotonicTime deadline = clock.GetMonotonicTime() + timeout;
-  Status timeout_error =
-      MakeError(errors::kIo, "Log archive '{}' does not answer", settings.location());
-  const auto check_wait = [&] {
-    return clock.GetMonotonicTime() > deadline ? timeout_error : check_interrupt();
-  };
   while (true) {
-    TL_ASSIGN_OR_RETURN(const std::optional<PartitionId> late_partition,
-                        AccessStorage(resources, check_wait, [files, map, timestamp] {
-                          return FindLatePartition(files, *map, timestamp);
+    const MonotonicTime start_time = clock.GetMonotonicTime();
+    const auto check_listing = [&] {
+      if (clock.GetMonotonicTime() <= start_time + timeout) return check_interrupt();
+      return MakeError(errors::kIo, "Log archive '{}' does not answer", settings.location());
+    };
+    TL_ASSIGN_OR_RETURN(const auto copies, AccessStorage(resources, check_listing, [files] {
+                          return archive::ListBaseCopies(files.location());
                         }));
+    TL_ASSIGN_OR_RETURN(const archive::Inventory inventory,
+                        ReadInventory(resources, files, timeout, check_interrupt));
+    const std::optional<PartitionId> late_partition =
+        FindLatePartition(copies, inventory, *map, timestamp);
     if (!late_partition) return timestamp;
-    timeout_error = MakeError(errors::kIo, "Log archive '{}' lacks commits of partition {}",
-                              settings.location(), *late_partition);
-    TL_RETURN_IF_ERROR(check_wait());
+    if (start_time > deadline) {
+      return MakeError(errors::kIo, "Log archive '{}' lacks commits of partition {}",
+                       settings.location(), *late_partition);
+    }
+    TL_RETURN_IF_ERROR(check_interrupt());
     io::SleepFiber(kRetryDelay);
   }
 }
 
 bool TryExportLoad(const Resources& resources, absl::FunctionRef<Status()> check_interrupt) {
-  return WaitForExport(resources, kLoadTimeout, check_interrupt).ok();
+  const io::Clock& clock = *resources.environment.clock;
+  const MonotonicTime deadline = clock.GetMonotonicTime() + kLoadTimeout;
+  const auto check_wait = [&] {
+    if (clock.GetMonotonicTime() <= deadline) return check_interrupt();
+    return MakeError(errors::kIo, "The log archive lacks the load");
+  };
+  return WaitForExport(resources, kLoadTimeout, check_wait).ok();
 }
 
 }  // namespace twinleaf::ddl

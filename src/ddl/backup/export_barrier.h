@@ -15,7 +15,7 @@
 namespace twinleaf::ddl {
 
 // Returns a timestamp at or above those commits, or zero if there is no archive. Fails if the
-// archive is unreadable, or incomplete after `timeout`.
+// archive is unreadable, or incomplete in a read that starts after `timeout`.
 StatusOr<uint64_t> WaitForExport(const Resources& resources, Duration timeout,
                                  absl::FunctionRef<Status()> check_interrupt);
 

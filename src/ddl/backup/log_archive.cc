@@ -9,6 +9,22 @@
 
 namespace twinleaf::ddl {
 
+StatusOr<archive::Inventory> ReadInventory(const Resources& resources,
+                                           const archive::ArchiveFiles& files, Duration timeout,
+                                           absl::FunctionRef<Status()> check_interrupt) {
+  const io::Clock& clock = *resources.environment.clock;
+  MonotonicTime progress_time = clock.GetMonotonicTime();
+  const auto progress = std::make_shared<std::atomic<size_t>>(0);
+  const auto check_read = [&] {
+    const MonotonicTime now = clock.GetMonotonicTime();
+    if (progress->exchange(0) != 0) progress_time = now;
+    if (now <= progress_time + timeout) return check_interrupt();
+    return MakeError(errors::kIo, "Log archive '{}' does not answer", files.location().name());
+  };
+  return AccessStorage(resources, check_read,
+                       [files, progress] { return files.ReadInventory(progress.get()); });
+}
+
 StatusOr<archive::Inventory> WaitForInventory(
     const Resources& resources, const archive::ArchiveFiles& files,
     absl::FunctionRef<Status()> check_interrupt,
@@ -18,18 +34,8 @@ StatusOr<archive::Inventory> WaitForInventory(
   const MonotonicTime deadline = clock.GetMonotonicTime() + kTimeout;
   while (true) {
     const MonotonicTime start_time = clock.GetMonotonicTime();
-    MonotonicTime progress_time = start_time;
-    const auto progress = std::make_shared<std::atomic<size_t>>(0);
-    const auto check_read = [&] {
-      const MonotonicTime now = clock.GetMonotonicTime();
-      if (progress->exchange(0) != 0) progress_time = now;
-      if (now <= progress_time + kTimeout) return check_interrupt();
-      return MakeError(errors::kIo, "Log archive '{}' does not answer", files.location().name());
-    };
     TL_ASSIGN_OR_RETURN(archive::Inventory inventory,
-                        AccessStorage(resources, check_read, [files, progress] {
-                          return files.ReadInventory(progress.get());
-                        }));
+                        ReadInventory(resources, files, kTimeout, check_interrupt));
     if (is_sufficient(inventory) || start_time > deadline) return inventory;
     TL_RETURN_IF_ERROR(check_interrupt());
     io::SleepFiber(std::chrono::milliseconds(250));

@@ -42,8 +42,13 @@ auto AccessStorage(const Resources& resources, absl::FunctionRef<Status()> check
   return *std::move(state->result);
 }
 
+// Fails once no stream has been read for `timeout`. With many streams, it takes longer than that.
+StatusOr<archive::Inventory> ReadInventory(const Resources& resources,
+                                           const archive::ArchiveFiles& files, Duration timeout,
+                                           absl::FunctionRef<Status()> check_interrupt);
+
 // Reads the inventory until `is_sufficient` accepts it, or for about twice the time of a failover,
-// and returns the last one. A read fails only if it makes no progress for that long.
+// and returns the last one.
 StatusOr<archive::Inventory> WaitForInventory(
     const Resources& resources, const archive::ArchiveFiles& files,
     absl::FunctionRef<Status()> check_interrupt,

@@ -339,6 +339,28 @@ TEST_F(PairRestoreTest, KeyChangeWaitsForTheBucketWithoutDelayingWrites) {
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "200,-100");
 }
 
+TEST_F(PairRestoreTest, KeyChangeEndsAlthoughEachInventoryTakesLong) {
+  StartArchivedCluster({.aggregator_count = 1, .leaf_count = 4, .partition_count = 8});
+  CreateBank();
+  WaitForBaseCopies();
+  // The aggregator's storage pauses for 6 s after each stream.
+  simulated_io::SimulatedDisk& disk = cluster_->GetAggregator(0).disk();
+  io::Timer timer(cluster_->client_environment().loop);
+  bucket_->SetRequestHandler([&](const std::string& path) {
+    if (path.substr(path.rfind('/')).starts_with("/log-") && !disk.is_stalled()) {
+      disk.SetStalled(true);
+      timer.Start(6s, [&] { disk.SetStalled(false); });
+    }
+    return OkStatus();
+  });
+  client_->SendQuery("ALTER TABLE transfers ADD SHARD KEY (amount)");
+  cluster_->RunFor(3min);
+  EXPECT_THAT(Connect(0)->Query("SHOW CREATE TABLE transfers"), HasSubstr("SHARD KEY (`amount`)"));
+  bucket_->SetRequestHandler(nullptr);
+  disk.SetStalled(false);
+  EXPECT_THAT(client_->ReadAnswer(), StartsWith("OK"));
+}
+
 TEST_F(PairRestoreTest, LoadInTheLastSecondIsWhole) {
   for (const bool is_acknowledged : {true, false}) {
     bucket_ = std::make_shared<simulated_io::SimulatedBucket>();

@@ -15,4 +15,6 @@ was rejected, because a restarted leaf would start without it.
 **Cost.** Hints need cluster version 6. Restores, standby rounds and export barriers still read all streams.
 
 **Test.** `PairRestoreTest.NewPrimaryArchivesWithoutReadingEarlierStreams` and
-`PointInTimeRestoreTest.InventoryCanTakeLongWhileItsReadsProgress` failed without the fix.
+`PointInTimeRestoreTest.InventoryCanTakeLongWhileItsReadsProgress` failed without the fix. So did
+`PairRestoreTest.KeyChangeEndsAlthoughEachInventoryTakesLong`, because the export barrier of a key change had the same
+timeout.
