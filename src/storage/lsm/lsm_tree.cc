@@ -131,8 +131,10 @@ LsmTree::LayerNumber LsmTree::SealLayer() {
 
 bool LsmTree::HasUnsealedDeletion(const KeyRange& range) const {
   bool has_deletion = false;
-  layer_->VisitRangeDeletions(range, kLatestSequence,
-                              [&](const RangeDeletion&) { has_deletion = true; });
+  layer_->VisitRangeDeletions(range, kLatestSequence, [&](const RangeDeletion&) {
+    has_deletion = true;
+    return false;
+  });
   return has_deletion;
 }
 

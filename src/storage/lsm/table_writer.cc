@@ -77,7 +77,8 @@ Status TableWriter::AddEntry(const StoredEntry& entry) {
   } else if (deletion_excess_ > 0) {
     --deletion_excess_;
   }
-  return OkStatus();
+  // The writer of a rebuild can wait long for its next row. No version follows sequence 0.
+  return entry.sequence == 0 && block_.size() > kMaxSegmentSize ? FinishSegment() : OkStatus();
 }
 
 // Damage then concerns one partition, and the size of a dropped index is known without I/O.
@@ -121,7 +122,7 @@ Status TableWriter::FinishSegment() {
 }
 
 StatusOr<TablePointer> TableWriter::Finish() {
-  TL_RETURN_IF_ERROR(FinishSegment());
+  if (!block_.empty()) TL_RETURN_IF_ERROR(FinishSegment());
   std::string payload;
   ByteWriter writer(&payload);
   for (const uint64_t count : {statistics_.entry_count, statistics_.deletion_count,

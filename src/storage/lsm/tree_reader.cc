@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "storage/lsm/bloom_filter.h"
 #include "storage/lsm/entry_merger.h"
@@ -11,6 +12,8 @@ namespace twinleaf::storage {
 namespace {
 
 constexpr size_t kMaxSpeculativeSkipCount = 256;
+// A cursor with a limit of skipped rows fails at once if more range deletions overlap its range.
+constexpr size_t kMaxLimitedDeletionCount = 64;
 
 // Scans the range in parts, between the bounds of range deletions. So it reads no table for the
 // keys that a range deletion covers.
@@ -30,9 +33,19 @@ class TreeCursor final : public Cursor {
     }
     for (const auto& layer : version_->layers) {
       layer->VisitRangeDeletions(range_, request.sequence, [&](const RangeDeletion& deletion) {
-        deletions_.push_back(&deletion);
+        if (max_skip_count != SIZE_MAX && bounds_.size() == 2 * kMaxLimitedDeletionCount) {
+          status_ = GetCacheMissError();
+        } else if (deletion.range.begin < deletion.range.end) {
+          bounds_.push_back({deletion.range.begin, deletion.sequence, request.is_forward()});
+          bounds_.push_back({deletion.range.end, deletion.sequence, !request.is_forward()});
+        }
+        return status_.ok();
       });
     }
+    if (!status_.ok()) return;
+    std::ranges::sort(bounds_, [this](const DeletionBound& left, const DeletionBound& right) {
+      return Precedes(right.key, left.key);
+    });
   }
 
   bool Next() override {
@@ -73,26 +86,36 @@ class TreeCursor final : public Cursor {
   }
 
  private:
+  struct DeletionBound {
+    std::string_view key;
+    Sequence sequence = 0;
+    bool is_start = false;  // In the direction of the scan.
+  };
+
+  bool Precedes(std::string_view left, std::string_view right) const {
+    return request_.is_forward() ? left < right : right < left;
+  }
+
   bool IsDeleted(const StoredEntry& entry) const {
     return entry.is_deletion || entry.sequence < min_sequence_;
   }
 
   void StartNextPart() {
     KeyBounds& part = request_.bounds = remaining_bounds_;
-    for (const RangeDeletion* deletion : deletions_) {
-      for (const std::string* key : {&deletion->range.begin, &deletion->range.end}) {
-        if (part.begin < *key && *key < part.end) {
-          (request_.is_forward() ? part.end : part.begin) = *key;
-        }
+    const bool is_forward = request_.is_forward();
+    const std::string_view start = is_forward ? part.begin : part.end;
+    for (; !bounds_.empty() && !Precedes(start, bounds_.back().key); bounds_.pop_back()) {
+      const DeletionBound& bound = bounds_.back();
+      if (bound.is_start) {
+        deletion_sequences_.insert(bound.sequence);
+      } else {
+        deletion_sequences_.erase(deletion_sequences_.find(bound.sequence));
       }
     }
-    request_.is_forward() ? remaining_bounds_.begin = part.end : remaining_bounds_.end = part.begin;
-    min_sequence_ = 0;
-    for (const RangeDeletion* deletion : deletions_) {
-      if (deletion->range.Contains(part.begin)) {
-        min_sequence_ = std::max(min_sequence_, deletion->sequence);
-      }
-    }
+    std::string_view& limit = is_forward ? part.end : part.begin;
+    if (!bounds_.empty() && Precedes(bounds_.back().key, limit)) limit = bounds_.back().key;
+    (is_forward ? remaining_bounds_.begin : remaining_bounds_.end) = limit;
+    min_sequence_ = deletion_sequences_.empty() ? 0 : *deletion_sequences_.rbegin();
     merger_.emplace(request_.direction);
     for (const auto& layer : version_->layers) merger_->AddSource(layer->CreateSource(request_));
     if (min_sequence_ > 0) return;
@@ -108,7 +131,8 @@ class TreeCursor final : public Cursor {
   KeyBounds remaining_bounds_{range_};  // Without the present part.
   ScanRequest request_;                 // For the present part.
   const size_t max_skip_count_;
-  std::vector<const RangeDeletion*> deletions_;
+  std::vector<DeletionBound> bounds_;  // Those that the scan has not reached, the next one last.
+  std::multiset<Sequence> deletion_sequences_;  // Of the deletions of the present part.
   Sequence min_sequence_ = 0;
   std::optional<EntryMerger> merger_;
   std::vector<Entry> batch_;

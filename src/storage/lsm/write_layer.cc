@@ -1,15 +1,46 @@
 #include "storage/lsm/write_layer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "storage/lsm/table_source.h"
 
 namespace twinleaf::storage {
+namespace {
+
+constexpr size_t kMinIndexSize = 16;
+
+// Moves the preceding deletions into the index of `newest`, until that has `size` entries.
+void BuildIndex(RangeDeletion& newest, size_t size) {
+  auto& index = newest.index;
+  index.reserve(size);
+  index.push_back({&newest});
+  for (; index.size() < size; newest.older = newest.older->older) {
+    const auto old_size = std::ssize(index);
+    if (newest.older->index.empty()) index.push_back({newest.older});
+    index.insert(index.end(), newest.older->index.begin(), newest.older->index.end());
+    std::ranges::inplace_merge(
+        index, index.begin() + old_size, {},
+        [](const auto& entry) -> const std::string& { return entry.deletion->range.begin; });
+  }
+  const std::string* max_end = &index.front().deletion->range.end;
+  for (RangeDeletion::IndexEntry& entry : index) {
+    if (*max_end < entry.deletion->range.end) max_end = &entry.deletion->range.end;
+    entry.max_end = max_end;
+  }
+}
+
+}  // namespace
 
 void WriteLayer::DeleteRange(KeyRange range, Sequence sequence) {
   auto& newest = newest_deletions_[GetKeyPartition(range.begin) % kDeletionListCount];
-  deletions_.push_back({std::move(range), sequence, newest});
+  const RangeDeletion* const older = newest;
+  const size_t list_size = older == nullptr ? 1 : older->list_size + 1;
+  deletions_.push_back({std::move(range), sequence, list_size, {}, older});
+  if (list_size % kMinIndexSize == 0) {
+    BuildIndex(deletions_.back(), size_t{1} << std::countr_zero(list_size));
+  }
   newest = &deletions_.back();
 }
 
@@ -17,6 +48,7 @@ Sequence WriteLayer::FindDeletionSequence(std::string_view key, Sequence sequenc
   Sequence deletion_sequence = 0;
   VisitRangeDeletions({key, key}, sequence, [&](const RangeDeletion& deletion) {
     deletion_sequence = std::max(deletion_sequence, deletion.sequence);
+    return true;
   });
   return deletion_sequence;
 }

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_STORAGE_LSM_WRITE_LAYER_H_
 #define TWINLEAF_STORAGE_LSM_WRITE_LAYER_H_
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <deque>
@@ -16,9 +17,18 @@ namespace twinleaf::storage {
 
 // Hides the entries in its range, which lies in one partition, that have a lower sequence.
 struct RangeDeletion {
+  struct IndexEntry {
+    const RangeDeletion* deletion = nullptr;
+    const std::string* max_end = nullptr;  // Of this entry and the earlier ones.
+  };
+
   KeyRange range;
   Sequence sequence = 0;
-  const RangeDeletion* older = nullptr;
+  // The deletions form a list, in which some have an index of themselves and of the preceding ones,
+  // sorted by `range.begin`. As in a Fenwick tree, a list has logarithmically many indexes.
+  size_t list_size = 0;
+  std::vector<IndexEntry> index;
+  const RangeDeletion* older = nullptr;  // The newest one that `index` lacks.
 };
 
 // The writes between two flushes: a memtable and range deletions. One thread writes, and any
@@ -35,15 +45,25 @@ class WriteLayer {
   Memtable& memtable() { return *memtable_; }
   void DeleteRange(KeyRange range, Sequence sequence);
 
-  // Calls `visit(deletion)` for those that overlap `bounds` and are visible at `sequence`. `bounds`
-  // lies in one partition, and stands for the key `begin` if it is empty.
+  // Calls `visit(deletion)` for those that overlap `bounds` and are visible at `sequence`, until it
+  // returns false. `bounds` lies in one partition, and stands for the key `begin` if it is empty.
   template <typename Visitor>
   void VisitRangeDeletions(KeyBounds bounds, Sequence sequence, Visitor visit) const {
     const auto& newest = newest_deletions_[GetKeyPartition(bounds.begin) % kDeletionListCount];
+    const auto begins_before_end = [&](const RangeDeletion* deletion) {
+      return deletion->range.begin < bounds.end || deletion->range.begin <= bounds.begin;
+    };
+    const auto visit_if_visible = [&](const RangeDeletion* deletion) {
+      return deletion->sequence > sequence || deletion->range.end <= bounds.begin ||
+             visit(*deletion);
+    };
     for (const RangeDeletion* deletion = newest; deletion != nullptr; deletion = deletion->older) {
-      if (deletion->sequence <= sequence && bounds.begin < deletion->range.end &&
-          (deletion->range.begin < bounds.end || deletion->range.begin == bounds.begin)) {
-        visit(*deletion);
+      const auto& index = deletion->index;
+      if (index.empty() && begins_before_end(deletion) && !visit_if_visible(deletion)) return;
+      auto entry = std::ranges::partition_point(index, begins_before_end,
+                                                &RangeDeletion::IndexEntry::deletion);
+      for (; entry != index.begin() && bounds.begin < *entry[-1].max_end; --entry) {
+        if (!visit_if_visible(entry[-1].deletion)) return;
       }
     }
   }

@@ -185,6 +185,64 @@ TEST_F(LsmTreeTest, LongKeysAreFoundWithoutStayingInMemory) {
   }
 }
 
+TEST_F(LsmTreeTest, ReadsAgreeWithAModelAfterManyUnflushedRangeDeletions) {
+  PutRows(2000);
+  Flush();
+  const Rows old_rows = expected;
+  std::vector<std::pair<TreeReader, Rows>> snapshots;
+  for (int i = 0; i < 1500; ++i) {
+    const KeyRange range = DrawRange(/*min_prefix_size=*/i % 100 == 0 ? 10 : 11);
+    tree->DeleteRange(range);
+    std::erase_if(expected, [&](const auto& row) { return range.Contains(row.first); });
+    PutRows(1);
+    if (i % 250 == 249) snapshots.emplace_back(tree->CreateSnapshot(), expected);
+  }
+  for (const auto& [reader, rows] : snapshots) {
+    ASSERT_EQ(ReadAllRows(reader).value(), rows);
+    Rows backward_rows;
+    for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+      const auto cursor = reader.Scan(GetPartitionKeyRange(partition), ScanDirection::kBackward,
+                                      ReadMode::kBlocking);
+      while (cursor->Next()) backward_rows.emplace(cursor->key(), cursor->value());
+    }
+    ASSERT_EQ(backward_rows, rows);
+    for (std::string value; const auto& [key, old_value] : old_rows) {
+      ASSERT_EQ(reader.Get(key, ReadMode::kBlocking, &value).value(), rows.contains(key));
+    }
+  }
+}
+
+TEST_F(LsmTreeTest, ScanOnTheLoopPassesOnlyFewRangeDeletions) {
+  tree->PutRow(EncodeStoreKey(0, "kept"), "1");
+  for (int i = 0; i < 2000; ++i) {
+    tree->DeleteRange(MakePrefixRange(EncodeStoreKey(0, fmt::format("dropped{:04}", i))));
+  }
+  const TreeReader reader = tree->GetLatestReader();
+  const KeyRange range = GetPartitionKeyRange(0);
+  for (const bool is_speculative : {false, true}) {
+    const ReadMode mode = is_speculative ? ReadMode::kBlocking : ReadMode::kCacheOnly;
+    const auto cursor = reader.Scan(range, ScanDirection::kForward, mode, is_speculative);
+    EXPECT_FALSE(cursor->Next());
+    EXPECT_TRUE(HasErrorCode(cursor->status(), errors::kCacheMiss));
+  }
+  const KeyRange kept_range = MakePrefixRange(EncodeStoreKey(0, "kept"));
+  EXPECT_TRUE(reader.Scan(kept_range, ScanDirection::kForward, ReadMode::kCacheOnly)->Next());
+}
+
+TEST_F(LsmTreeTest, RowsAboveTheSizeOfASegmentSurviveAFlushAndAMerge) {
+  for (size_t round = 0; round <= kLevel0TriggerCount; ++round) {
+    PutRows(20);
+    for (const std::string& key : {DrawKey(), EncodeStoreKey(kPartitionCount - 1, "last")}) {
+      tree->PutRow(key, expected[key] = std::string((1 << 20) + round + 1, 'v'));
+    }
+    Flush();
+  }
+  EXPECT_TRUE(
+      loop.RunUntil([&] { return tree->compactor().level0_run_count() < kLevel0TriggerCount; }));
+  ASSERT_EQ(Reopen(), OkStatus());
+  EXPECT_TRUE(ReadAllRows(tree->GetLatestReader()).value() == expected);
+}
+
 TEST_F(LsmTreeTest, CompactionReportsDamageAndSucceedsOnceThePartitionIsDropped) {
   PutRows(30);
   Flush();
