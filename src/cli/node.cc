@@ -31,6 +31,7 @@
 #include "monitoring/background_log.h"
 #include "monitoring/http_server.h"
 #include "node/node.h"
+#include "replication/archive_file.h"
 #include "storage/storage_engine.h"
 #include "storage/store_salvage.h"
 #include "types/collation.h"
@@ -95,6 +96,15 @@ void FitConnectionsToDescriptorLimit(aggregator::ServerOptions& server) {
   spdlog::warn("max_connections is {} instead of {}, because RLIMIT_NOFILE is {}", max_count,
                server.max_connections, io::GetDescriptorLimit());
   server.max_connections = max_count;
+}
+
+// It precedes every write, because release 0.4.0 could fill the disk with these files.
+void RemoveUnfinishedSavedCopies(io::Disk& disk, const std::string& data_directory) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory, error)) {
+    if (!entry.path().filename().string().starts_with("shard-")) continue;
+    replication::ArchiveFile::RemoveUnfinishedFiles(disk, entry.path() / "diverged");
+  }
 }
 
 // Table files must not take the descriptors that the logs and the links of a leaf need later.
@@ -196,6 +206,7 @@ class Process {
     TL_RETURN_IF_ERROR(OpenS3Disk());
     const io::Environment environment = runtime_.CreateLoop("control", Priority::kNormal);
     TL_RETURN_IF_ERROR(LockDataDirectory(*environment.disk));
+    RemoveUnfinishedSavedCopies(*environment.disk, options_.control.data_directory);
     TL_RETURN_IF_ERROR(io::LinuxDisk::CheckDirectWrites(options_.control.data_directory));
     TL_ASSIGN_OR_RETURN(agent_, membership::ControlAgent::Open(environment, options_.control));
     ConfigureMemoryBudget(is_leaf()

@@ -16,7 +16,12 @@ namespace twinleaf::replication {
 // time.
 class ArchiveFile {
  public:
-  ArchiveFile(io::Disk* disk, std::string directory, std::string_view name);
+  // A compressed file has the suffix ".zst", and is a sequence of Zstandard frames.
+  ArchiveFile(io::Disk* disk, std::string directory, std::string_view name,
+              bool is_compressed = false);
+
+  // Deletes the files in `directory` that a crash has left unfinished.
+  static void RemoveUnfinishedFiles(io::Disk& disk, const std::string& directory);
 
   Status AppendBatch(std::string_view batch);
 
@@ -32,8 +37,9 @@ class ArchiveFile {
  private:
   io::Disk* disk_;
   const std::string directory_;
+  const bool is_compressed_;
   const std::string path_;
-  const std::string temporary_path_ = path_ + ".tmp";
+  const std::string temporary_path_;
   std::unique_ptr<io::File> file_;
   uint64_t size_ = 0;
 };

@@ -18,6 +18,7 @@ namespace {
 
 // An archiver with healthy storage reads each record within this time.
 constexpr Duration kMaxArchiveDelay = std::chrono::seconds(3);
+constexpr Duration kSaveRetryDelay = std::chrono::seconds(10);
 
 // Returns the size of the segments that were written in the last kMaxArchiveDelay.
 uint64_t SumRecentSegmentSizes(const storage::LogWriter& log, WallTime now) {
@@ -433,10 +434,15 @@ void ShardReplicator::DeleteIfRemoved(LocalCopy& copy, topology::PartitionChange
     if (copy.is_being_deleted) DeleteCopy(copy);
     return;
   }
+  if (context_.GetTime() < copy.next_save_time) return;
   copy.is_being_deleted = true;
   // It may hold the writes whose loss an operator has accepted.
   ArchiveCopy(&context_, log, [this, &copy](const Status& status) {
-    if (context_.RequireSuccess(status)) DeleteCopy(copy);
+    if (status.ok()) return DeleteCopy(copy);
+    spdlog::error("partition {}: the removed copy cannot be saved, so it stays: {}",
+                  copy.state.log.id(), GetMessage(status));
+    copy.is_being_deleted = false;
+    copy.next_save_time = context_.GetTime() + kSaveRetryDelay;
   });
 }
 

@@ -60,6 +60,7 @@ class ShardReplicator final : public ReplicatedLog {
     std::optional<Replica> replica;
     std::optional<Candidate> candidate;  // Only beside `replica`.
     bool is_being_deleted = false;
+    MonotonicTime next_save_time = MonotonicTime::min();  // After a failure of ArchiveCopy().
     // The last one that was forwarded to the replicas.
     std::optional<topology::ChecksumRequest> checksum_request;
   };

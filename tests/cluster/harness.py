@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import pymysql
+from pymysql.constants import ER
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(
@@ -58,6 +59,21 @@ def query(connection: pymysql.Connection, sql: str, arguments: Any = None) -> li
     with connection.cursor() as cursor:
         cursor.execute(sql, arguments)
         return list(cursor.fetchall())
+
+
+def write_with_retries(connection: pymysql.Connection, sql: str) -> None:
+    """Repeats an idempotent statement while the leaves are overloaded."""
+
+    def try_write() -> bool:
+        try:
+            query(connection, sql)
+        except pymysql.MySQLError as error:
+            if error.args[0] != ER.LOCK_DEADLOCK:
+                raise
+            return False
+        return True
+
+    wait_until(try_write, "the leaves to accept a write")
 
 
 def create_large_table(connection: pymysql.Connection, row_count: int) -> None:

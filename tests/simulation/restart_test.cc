@@ -353,6 +353,29 @@ TEST_F(FullWitnessRestartTest, LeafThatWasRemovedByForceSavesItsCopies) {
   EXPECT_THAT(ReadArchives(*leaf_), Contains(HasSubstr("abandoned value")));
 }
 
+TEST_F(FullWitnessRestartTest, DivergedCopyStaysUntilItsDiskHasRoomToSaveIt) {
+  for (const NodeChange::Action action : {NodeChange::DETACH, NodeChange::REMOVE}) {
+    StartPair();
+    DropPartner();
+    EXPECT_TRUE(RunStep({Step::Kind::kPut, 0, "key", "abandoned value"}).ok());
+    leaf_->Kill();
+    cluster_->StartNode(*partner_);
+    cluster_->RunFor(2s);
+    EXPECT_EQ(ForceChange(action, *leaf_), OkStatus());
+    cluster_->RunFor(2s);
+    leaf_->disk().SetNearlyFull(true);
+    cluster_->StartNode(*leaf_);
+    if (action == NodeChange::DETACH) {
+      EXPECT_EQ(cluster_->ChangeNode(NodeChange::ATTACH, *leaf_), OkStatus());
+    }
+    cluster_->RunFor(3s);
+    EXPECT_THAT(ReadArchives(*leaf_), IsEmpty());
+    leaf_->disk().SetNearlyFull(false);
+    cluster_->RunFor(15s);
+    EXPECT_THAT(ReadArchives(*leaf_), Contains(HasSubstr("abandoned value")));
+  }
+}
+
 // The aggregator hears nothing, so the leaves commit the transaction among themselves.
 TEST_F(FullWitnessRestartTest, OldDiskDoesNotForgetAVoteThatOnlyAnotherLeafHasCounted) {
   for (const bool is_only_copy : {true, false}) {

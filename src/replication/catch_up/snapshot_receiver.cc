@@ -58,7 +58,10 @@ void SnapshotReceiver::RunNextStep() {
     pending_rows_.pop_front();
   } else if (position_ && needs_archive_) {
     ArchiveCopy(context_, copy_->log, [this](const Status& status) {
-      if (context_->RequireSuccess(status)) FinishSnapshot();
+      if (status.ok()) return FinishSnapshot();
+      spdlog::error("partition {}: the diverged copy cannot be saved, so it stays: {}",
+                    copy_->log.id(), GetMessage(status));
+      std::exchange(completion_handler_, nullptr)(/*is_installed=*/false);
     });
   } else if (position_) {
     FinishSnapshot();

@@ -11,8 +11,8 @@
 namespace twinleaf::replication {
 
 // Replaces a copy that is not in sync with the snapshot of one session. The copy stays unchanged
-// until the whole snapshot is durable. If the disk has no room for both, the snapshot is abandoned;
-// any other failure of the disk terminates the node.
+// until the whole snapshot is durable. If the disk has no room for both, or a diverged copy cannot
+// be saved, the snapshot is abandoned; any other failure of the disk terminates the node.
 class SnapshotReceiver {
  public:
   using CompletionHandler = absl::AnyInvocable<void(bool is_installed)>;

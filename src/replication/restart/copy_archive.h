@@ -7,7 +7,8 @@ namespace twinleaf::replication {
 
 // Saves the rows, the metadata and the log tail of a diverged copy to a file in the shard's
 // `archive_directory`, and runs `callback` once that file is durable. The copy must not change
-// meanwhile. docs/internals/replication.md specifies the format.
+// meanwhile. After an error, such as a lack of disk space, no file remains, and the copy must stay.
+// docs/internals/replication.md specifies the format.
 void ArchiveCopy(ShardContext* context, const PartitionLog& log, StatusCallback callback);
 
 }  // namespace twinleaf::replication

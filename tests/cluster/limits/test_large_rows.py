@@ -3,12 +3,8 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
-import pymysql
-from pymysql.constants import ER
-
-from tests.cluster.harness import query, wait_until
+from tests.cluster.harness import query, wait_until, write_with_retries
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 MEBIBYTE = 1 << 20
@@ -18,17 +14,6 @@ SUMMARY = "SELECT COUNT(*), SUM(LENGTH(body)) FROM {}.t"
 
 def make_incompressible_text(size):
     return random.Random(size).randbytes(size // 2).hex()
-
-
-def try_write(connection, sql):
-    """Returns False if the leaves are overloaded."""
-    try:
-        query(connection, sql)
-    except pymysql.MySQLError as error:
-        if error.args[0] != ER.LOCK_DEADLOCK:
-            raise
-        return False
-    return True
 
 
 def test_scan_returns_large_rows_that_follow_small_ones(cluster, database):
@@ -74,7 +59,7 @@ def test_rebuild_of_large_rows_stays_within_the_memory_limit(start_cluster):
             query(connection, sql)
         for row_id in range(row_count):
             sql = f"REPLACE INTO t VALUES ({row_id}, REPEAT('x', {row_size}))"
-            wait_until(partial(try_write, connection, sql), "the insertion")
+            write_with_retries(connection, sql)
         cluster.kill_node("leaf-1")
         cluster.erase_node("leaf-1")
         cluster.start_node("leaf-1")

@@ -8,7 +8,7 @@ from functools import partial
 import pymysql
 import pytest
 
-from tests.cluster.harness import HOST, TWINLEAF, query, wait_until
+from tests.cluster.harness import HOST, TWINLEAF, query, wait_until, write_with_retries
 from tests.conftest import FIRST_PORT
 from tests.faults.kernel_features import deny_kernel_feature, limit_descriptors
 
@@ -49,6 +49,16 @@ def test_leaves_run_without_io_uring(start_cluster):
         assert query(connection, "SELECT COUNT(*) FROM d.t") == [(3,)]
 
 
+def test_start_removes_only_unfinished_saved_copies(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=4)
+    directory = cluster.directory / "leaf-1" / "shard-0" / "diverged"
+    directory.mkdir()
+    for name in ("partition-0-epoch-1-lsn-5", "partition-1-epoch-1-lsn-5.tmp"):
+        (directory / name).write_text("rows")
+    cluster.relaunch_node("leaf-1")
+    assert os.listdir(directory) == ["partition-0-epoch-1-lsn-5"]
+
+
 def test_connection_limit_follows_the_descriptor_limit(start_cluster):
     cluster = start_cluster(leaves=2, partitions=4)
     cluster.relaunch_node("aggregator-0", prepare=partial(limit_descriptors, 256))
@@ -72,7 +82,7 @@ def test_table_files_leave_descriptors_for_the_logs(start_cluster):
         # After a checkpoint, a new copy comes from a snapshot, and has two table files.
         for first_id in range(0, 2000, 100):
             rows = (f"({first_id + i}, REPEAT('x', 60000))" for i in range(100))
-            query(connection, f"INSERT INTO t VALUES {','.join(rows)}")
+            write_with_retries(connection, f"REPLACE INTO t VALUES {','.join(rows)}")
         cluster.kill_node("leaf-1")
         cluster.erase_node("leaf-1")
         cluster.start_node("leaf-1")
