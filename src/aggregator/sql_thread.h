@@ -41,6 +41,7 @@ class SqlThread {
   const io::Environment& environment() const { return resources_.environment; }
   access::DataClient& data_client() const { return *resources_.data_client; }
   topology::ControlClient& control() const { return *resources_.control_client; }
+  ClusterVersion GetClusterVersion() const { return resources_.transport->GetClusterVersion(); }
   ServerStatistics& statistics() const { return *statistics_; }
   StatementCache& statements() { return statements_; }
   TableAnalyzer& table_analyzer() { return table_analyzer_; }

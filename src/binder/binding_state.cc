@@ -41,6 +41,14 @@ void BindingState::RecordTableUse(const sql::TableName& name, TableOperation ope
   if (std::ranges::find(uses, use) == uses.end()) uses.push_back(std::move(use));
 }
 
+void BindingState::RecordDefinerUse(const sql::TableName& name, TableOperation operation) {
+  DefinerUse use{view == nullptr ? "" : view->database,
+                 view == nullptr ? "" : view->name,
+                 {name.database, name.name, operation}};
+  std::vector<DefinerUse>& uses = properties.definer_uses;
+  if (std::ranges::find(uses, use) == uses.end()) uses.push_back(std::move(use));
+}
+
 Status BindingState::AddLiteralChecks(expression::FunctionId function,
                                       const ExpressionList& arguments) {
   return IsStored() ? OkStatus()

@@ -33,6 +33,7 @@ struct BindingState {
   // Adds the current database to `name` if it has none. Fails if the user may not see the table.
   StatusOr<sql::TableName> QualifyName(const sql::TableName& name) const;
   void RecordTableUse(const sql::TableName& name, TableOperation operation);
+  void RecordDefinerUse(const sql::TableName& name, TableOperation operation);
 
   // Makes each execution check the literals among the `arguments` of the function `name`.
   Status AddLiteralChecks(expression::FunctionId function, const ExpressionList& arguments);
@@ -56,6 +57,7 @@ struct BindingState {
   std::multimap<std::string, sql::TableName> block_tables = {};
   bool changes_user_locks = false;
   int block_depth = 0;
+  const catalog::View* view = nullptr;  // The innermost one that is being bound.
   int view_depth = 0;
   int stored_expression_depth = 0;
   int expansion_depth = 0;  // Of views and common tables, which are bound again for each use.

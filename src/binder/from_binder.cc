@@ -199,6 +199,7 @@ StatusOr<BoundFrom> FromBinder::BindDerived(LogicalQueryPointer query, const std
     }
     ScopeColumn column{
         "", alias, name, std::move(value), output.column.table, output.column.position};
+    column.view_column = output.column.view_column;
     column.is_inlined_expression = is_inlined && !IsColumn(output.value);
     from.columns.Add(std::move(column));
   }
@@ -243,6 +244,7 @@ StatusOr<BoundFrom> FromBinder::BindNamedTable(const sql::TableReference& refere
   }
   if (state_.context.find_virtual_table != nullptr) {
     if (catalog::TablePointer table = state_.context.find_virtual_table(name.database, name.name)) {
+      if (table->database == "mysql") state_.RecordDefinerUse(name, TableOperation::kSelect);
       return BindTable(table, alias, Source::Kind::kVirtual);
     }
   }
@@ -257,16 +259,24 @@ StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::s
   const std::string_view database = std::exchange(state_.database, view.default_database);
   const Collation collation =
       std::exchange(state_.collation, view.collation.value_or(state_.collation));
+  const catalog::View* outer_view = std::exchange(state_.view, &view);
   ++state_.view_depth;
   ++state_.expansion_depth;
   StatusOr<LogicalQueryPointer> query = BindDerivedQuery(*definition, nullptr);
   --state_.expansion_depth;
   --state_.view_depth;
+  state_.view = outer_view;
   state_.collation = collation;
   state_.database = database;
 
   if (HasErrorCode(query.status(), errors::kUnknownTable) ||
-      HasErrorCode(query.status(), errors::kUnknownColumn)) {
+      HasErrorCode(query.status(), errors::kUnknownColumn) ||
+      HasErrorCode(query.status(), errors::kInvalidView)) {
+    // The cause names parts of the definition.
+    const TableVisibility* visibility = state_.context.visibility;
+    if (visibility != nullptr && !visibility->CheckVisible({view.database, view.name}).ok()) {
+      return MakeError(errors::kInvalidView, "one of its views is invalid");
+    }
     return MakeError(errors::kInvalidView,
                      "View '{}.{}' references invalid table(s) or column(s): {}", view.database,
                      view.name, GetMessage(query.status()));
@@ -278,8 +288,13 @@ StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::s
     source->is_merged = false;
     source->is_view = true;
   }
-  for (ScopeColumn& column : from.columns.qualified) column.database = view.database;
-  for (ScopeColumn& column : from.columns.unqualified) column.database = view.database;
+  for (auto* columns : {&from.columns.qualified, &from.columns.unqualified}) {
+    for (ScopeColumn& column : *columns) {
+      column.database = view.database;
+      column.view_column = std::make_shared<logical::ViewColumn>(
+          logical::ViewColumn{view.database, view.name, column.name});
+    }
+  }
   from.aliases[0].database = view.database;
   return from;
 }

@@ -108,6 +108,11 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
       state_.IsStored() && (function != FunctionId::kJsonValid || state_.view_depth == 0);
   TL_ASSIGN_OR_RETURN(Expression call,
                       expression::MakeCoercedCall(node.name, std::move(arguments), is_stored));
+  if (function == FunctionId::kCurrentUser && state_.view != nullptr &&
+      state_.view->is_creator_current_user) {
+    return MakeConstant(Value::String(state_.view->creator_name + "@" + state_.view->creator_host),
+                        call->type(), call->coercibility());
+  }
   if (call->HasAny(expression::kVolatile)) ++statement_.volatile_call_count;
   state_.changes_user_locks |=
       call->IsCall({FunctionId::kGetLock, FunctionId::kReleaseLock, FunctionId::kReleaseAllLocks});

@@ -79,10 +79,11 @@ Status ApplyLocking(const sql::LockingClause& locking, LogicalQuery& query, Bind
   if (LockTables(query.from, locking.tables, lock).size() < locking.tables.size()) {
     return MakeError(errors::kUnknownLockTable, "Unresolved table name in locking clause");
   }
-  if (locking.mode == sql::LockingClause::Mode::kShare || state.view_depth > 0) return OkStatus();
+  if (locking.mode == sql::LockingClause::Mode::kShare) return OkStatus();
   for (const auto& [alias, name] : state.block_tables) {
     if (locking.tables.empty() || std::ranges::count(locking.tables, alias) > 0) {
-      state.RecordTableUse(name, TableOperation::kLock);
+      state.view == nullptr ? state.RecordTableUse(name, TableOperation::kLock)
+                            : state.RecordDefinerUse(name, TableOperation::kLock);
     }
   }
   return OkStatus();

@@ -34,7 +34,8 @@ constexpr int kQueryLevelCount = 4;
 constexpr size_t kMaxColumnCount = 4096;
 
 ResultColumn DescribeColumn(const ScopeColumn& column, const std::string& name) {
-  return {name, column.value->type(), column.table_alias, column.table, column.position};
+  return {name,         column.value->type(), column.table_alias,
+          column.table, column.position,      column.view_column};
 }
 
 bool IsPosition(const sql::Expression& node) {

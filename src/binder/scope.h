@@ -28,6 +28,7 @@ struct ScopeColumn {
   ColumnId id = 0;              // The index in Namespace::qualified.
   // It is computed by a derived table without grouping, DISTINCT, windows or LIMIT.
   bool is_inlined_expression = false;
+  std::shared_ptr<const logical::ViewColumn> view_column;  // See ResultColumn.
 };
 
 // The columns of a FROM clause or of a part of it.

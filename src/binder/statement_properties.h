@@ -22,10 +22,21 @@ struct TableUse {
   TableOperation operation = TableOperation::kSelect;
 };
 
+// A use that the definer of the view whose query has it needs the privilege for.
+struct DefinerUse {
+  bool operator==(const DefinerUse&) const = default;
+
+  std::string view_database;
+  std::string view_name;  // Empty outside of views, where the user needs the privilege.
+  TableUse use;
+};
+
 // What the binder finds out about a statement, for privilege checks, locks and the plan cache.
 struct StatementProperties {
-  std::vector<TableUse> table_uses;            // Without virtual tables and what is under views.
-  std::vector<TableUse> indirect_table_uses;   // The tables and views under views.
+  std::vector<TableUse> table_uses;           // Without virtual tables and what is under views.
+  std::vector<TableUse> indirect_table_uses;  // The tables and views under views.
+  // What catalog::View::sources lacks: FOR UPDATE in views, and all reads of the grant tables.
+  std::vector<DefinerUse> definer_uses;
   std::vector<ParameterType> parameter_types;  // For ParameterStage::kUntyped.
   std::vector<TableId> source_table_ids;  // One for each occurrence of a table, also as a target.
   bool is_cacheable = true;

@@ -54,7 +54,8 @@ StatusOr<View> DecodeView(std::string_view bytes) {
             .default_database = input.default_database(),
             .creator_name = input.creator_name(),
             .creator_host = input.creator_host(),
-            .has_unqualified_names = input.has_unqualified_names()};
+            .has_unqualified_names = input.has_unqualified_names(),
+            .is_creator_current_user = input.is_creator_current_user()};
   if (!input.collation().empty()) {
     TL_ASSIGN_OR_RETURN(view.collation, FindCollation(input.collation()));
   }
@@ -273,6 +274,7 @@ void CatalogEditor::PutView(const View& view) {
   output.set_default_database(view.default_database);
   if (view.collation) output.set_collation(std::string(GetCollationInfo(*view.collation).name));
   output.set_has_unqualified_names(view.has_unqualified_names);
+  output.set_is_creator_current_user(view.is_creator_current_user);
   output.set_creator_name(view.creator_name);
   output.set_creator_host(view.creator_host);
   for (const auto& [database, name] : view.sources) {

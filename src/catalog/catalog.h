@@ -41,6 +41,9 @@ struct View {
   bool has_unqualified_names = false;
   // Nonzero if it stands for a materialized view of this table, and so has no entry of its own.
   TableId materialized_table_id = 0;
+  // Unset in a view from before cluster_version::kSafetyFixes. There CURRENT_USER() is the reader,
+  // by whom the view may filter its rows.
+  bool is_creator_current_user = false;
 };
 
 // Names of databases, tables and views are case-sensitive.

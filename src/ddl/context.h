@@ -11,6 +11,7 @@
 
 #include "access/data_session.h"
 #include "archive/storage_options.h"
+#include "base/cluster_version.h"
 #include "base/status.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/sequences/sequence_cache.h"
@@ -87,6 +88,7 @@ struct SessionContext {
   const planner::TableVisibility* visibility = nullptr;
   std::string account_name;
   std::string account_host;
+  ClusterVersion active_version = cluster_version::kBaseline;
   // Optional. Fails unless the user may read a table. Readers of a view need no privilege on its
   // tables, so its creator does.
   std::function<Status(const sql::TableName&)> check_select_privilege;

@@ -2,12 +2,19 @@
 #define TWINLEAF_LOGICAL_RESULT_COLUMN_H_
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "catalog/table.h"
 #include "types/data_type.h"
 
 namespace twinleaf::logical {
+
+struct ViewColumn {
+  std::string database;
+  std::string view;
+  std::string name;
+};
 
 struct ResultColumn {
   std::string name;
@@ -16,6 +23,8 @@ struct ResultColumn {
   std::string table_alias;
   catalog::TablePointer table;  // Null for a column of a derived table.
   uint32_t position = 0;        // In `table`.
+  // If the column is read through a view, clients get these names instead of those of `table`.
+  std::shared_ptr<const ViewColumn> view_column;
 };
 
 }  // namespace twinleaf::logical

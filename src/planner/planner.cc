@@ -56,6 +56,8 @@ StatusOr<StatementPlan> PlanExplain(const sql::ExplainStatement& explain,
   result.statement = {.body = plan::Query{MakeNode(std::move(lines)), {0}}, .slot_types = {type}};
   result.columns = {{.name = "EXPLAIN", .type = type}};
   result.table_uses = std::move(explained.table_uses);
+  result.indirect_table_uses = std::move(explained.indirect_table_uses);
+  result.definer_uses = std::move(explained.definer_uses);
   result.estimated_tables = std::move(explained.estimated_tables);
   result.is_cacheable = false;
   return result;

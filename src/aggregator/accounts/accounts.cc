@@ -338,8 +338,7 @@ Account AccountDirectory::MergeRoles(const Account& account, RoleSet roles) cons
   return merged;
 }
 
-Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const {
-  if (view.sources.empty()) return OkStatus();
+StatusOr<const Account*> AccountDirectory::GetCreator(const catalog::View& view) const {
   const Account* creator = Find(view.creator_name, view.creator_host);
   if (creator == nullptr) {
     return MakeError(
@@ -347,6 +346,12 @@ Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const
         "The definer '{}'@'{}' of view '{}.{}' does not exist; ALTER VIEW gives it another",
         view.creator_name, view.creator_host, view.database, view.name);
   }
+  return creator;
+}
+
+Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const {
+  if (view.sources.empty()) return OkStatus();
+  TL_ASSIGN_OR_RETURN(const Account* creator, GetCreator(view));
   for (const auto& [database, name] : view.sources) {
     if (GetPrivileges(*creator, database, name) & privilege::kSelect) continue;
     if (GetPrivileges(MergeDefaultRoles(*creator), database, name) & privilege::kSelect) continue;

@@ -140,6 +140,8 @@ class AccountDirectory {
     return MergeRoles(account, ListDefaultRoles(account));
   }
 
+  // Fails with errors::kUnknownDefiner if the account that created `view` does not exist.
+  StatusOr<const Account*> GetCreator(const catalog::View& view) const;
   // Fails unless the account that created `view` may still read its sources.
   Status CheckCreatorPrivileges(const catalog::View& view) const;
 

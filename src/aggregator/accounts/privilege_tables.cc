@@ -104,17 +104,13 @@ class RowBuilder {
 
 }  // namespace
 
-StatusOr<std::vector<Row>> ListPrivilegeRows(const catalog::Table& table,
-                                             const AccountDirectory& directory,
-                                             const Account& reader) {
-  const bool is_restricted = table.database == "mysql";
-  const Status permission =
-      CheckPrivileges(reader, privilege::kSelect, "mysql",
-                      is_restricted ? std::string_view(table.name) : kAnyObject);
-  if (is_restricted) TL_RETURN_IF_ERROR(permission);
+std::vector<Row> ListPrivilegeRows(const catalog::Table& table, const AccountDirectory& directory,
+                                   const Account& reader) {
+  const bool lists_all =
+      table.database == "mysql" || CheckPrivileges(reader, privilege::kSelect, "mysql").ok();
   RowBuilder builder(table);
   for (const auto& [key, account] : directory.accounts()) {
-    if (permission.ok() || key == MakeAccountKey(reader.name(), reader.host()))
+    if (lists_all || key == MakeAccountKey(reader.name(), reader.host()))
       builder.AddAccount(account);
   }
   return builder.TakeRows();

@@ -9,12 +9,11 @@
 
 namespace twinleaf::aggregator {
 
-// Returns the rows of `table`, which introspection/privilege_tables.cc declares. A table of the
-// database mysql needs the SELECT privilege of `reader`. Without that on the whole database, the
+// Returns the rows of `table`, which introspection/privilege_tables.cc declares. The caller checks
+// the privilege for a table of the database mysql. Unless `reader` has SELECT on that database, the
 // tables of information_schema describe only `reader`.
-StatusOr<std::vector<Row>> ListPrivilegeRows(const catalog::Table& table,
-                                             const AccountDirectory& directory,
-                                             const Account& reader);
+std::vector<Row> ListPrivilegeRows(const catalog::Table& table, const AccountDirectory& directory,
+                                   const Account& reader);
 
 }  // namespace twinleaf::aggregator
 

@@ -41,9 +41,10 @@ mysql::ColumnDefinition DescribeResultColumn(const planner::ResultColumn& column
   definition.table = column.table_alias;
   if (column.table == nullptr) return definition;
   const catalog::Table& table = *column.table;
-  definition.database = table.database;
-  definition.original_table = table.name;
-  definition.original_name = table.columns[column.position].name;
+  const logical::ViewColumn* view = column.view_column.get();
+  definition.database = view != nullptr ? view->database : table.database;
+  definition.original_table = view != nullptr ? view->view : table.name;
+  definition.original_name = view != nullptr ? view->name : table.columns[column.position].name;
   if (table.columns[column.position].sequence_id != 0) {
     definition.flags |= mysql::column_flag::kAutoIncrement;
   }

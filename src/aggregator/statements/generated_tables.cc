@@ -223,6 +223,10 @@ StatusOr<std::vector<Row>> GeneratedTableReader::ListRows(SessionTable table) {
 
 StatusOr<std::vector<Row>> GeneratedTableReader::ListPrivilegeRows(const catalog::Table& table) {
   TL_RETURN_IF_ERROR(session_->ConfirmAccount());
+  if (table.database == "mysql" && std::ranges::count(allowed_grant_tables_, table.name) == 0) {
+    TL_RETURN_IF_ERROR(
+        CheckPrivileges(session_->account(), privilege::kSelect, table.database, table.name));
+  }
   return aggregator::ListPrivilegeRows(table, session_->thread().GetMetadata()->accounts,
                                        session_->account());
 }

@@ -29,6 +29,9 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   // Fails with errors::kRetryable if the catalog may be outdated.
   Status ConfirmCatalog();
 
+  // Lets the statement read a grant table whose uses CheckPlanPrivileges() has accepted.
+  void AllowGrantTable(std::string_view name) { allowed_grant_tables_.push_back(name); }
+
  private:
   // The first call fixes the catalog version. With `needs_newest_catalog`, that version includes
   // the changes that were just made through other aggregators.
@@ -49,6 +52,7 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   std::optional<introspection::InformationSchema> schema_;
   catalog::CatalogPointer catalog_;
   StatisticsColumns statistics_columns_;
+  std::vector<std::string_view> allowed_grant_tables_;
   bool is_catalog_confirmed_ = false;
 };
 

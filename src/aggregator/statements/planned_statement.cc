@@ -9,6 +9,7 @@
 #include "access/retry_reason.h"
 #include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/session/table_accesses.h"
+#include "aggregator/statements/error_redaction.h"
 #include "aggregator/statements/generated_tables.h"
 #include "base/errors.h"
 #include "ddl/jobs/cutover_completer.h"
@@ -197,6 +198,25 @@ Status CheckTableUse(const planner::TableUse& use, const Account& account) {
                    account.name(), account.host(), use.name);
 }
 
+Status CheckDefinerUse(const binder::DefinerUse& definer_use, const Session& session) {
+  const auto& [view_database, view_name, use] = definer_use;
+  const Metadata& metadata = session.metadata();
+  const catalog::View* view = metadata.catalog->FindView(view_database, view_name);
+  if (view == nullptr) return CheckTableUse(use, session.account());
+  // A restored view needs no privileges within its database.
+  if (use.operation == planner::TableOperation::kLock &&
+      std::ranges::count(view->sources, std::pair(use.database, use.name)) == 0) {
+    return OkStatus();
+  }
+  TL_ASSIGN_OR_RETURN(const Account* definer, metadata.accounts.GetCreator(*view));
+  if (CheckTableUse(use, metadata.accounts.MergeDefaultRoles(*definer)).ok()) return OkStatus();
+  return MakeError(errors::kInvalidView, "The definer '{}'@'{}' of view '{}.{}' lacks {}",
+                   definer->name(), definer->host(), view_database, view_name,
+                   use.operation == planner::TableOperation::kLock
+                       ? "the UPDATE, DELETE or LOCK TABLES privilege that its FOR UPDATE needs"
+                       : "the SELECT privilege on one of its tables");
+}
+
 }  // namespace
 
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
@@ -248,7 +268,12 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
       }
     }
   }
-  if (std::holds_alternative<sql::ExplainStatement>(statement.node)) plan->tables.clear();
+  const bool is_explain = std::holds_alternative<sql::ExplainStatement>(statement.node);
+  if (is_explain) {
+    plan->tables.clear();
+    plan->explained_uses = planned.indirect_table_uses;
+  }
+  plan->definer_uses = std::move(planned.definer_uses);
   TL_ASSIGN_OR_RETURN(plan->executable,
                       execution::CompileStatement(planned.statement, *context.catalog));
   plan->fan_out_advice = planner::ExplainFanOuts(planned.statement, *context.catalog);
@@ -284,8 +309,8 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
     plan->into_variables = select->into_variables;
     plan->max_execution_time_ms = select->max_execution_time_ms;
     plan->sets_found_rows = select->counts_found_rows;
-  } else {
-    // MySQL checks the privilege for FOR UPDATE only in a query.
+  } else if (!plan->is_query || is_explain) {
+    // MySQL does not check the privilege for FOR UPDATE in a statement that writes.
     std::erase_if(plan->table_uses, [](const planner::TableUse& use) {
       return use.operation == planner::TableOperation::kLock;
     });
@@ -305,6 +330,15 @@ Status CheckPlanPrivileges(const ExecutablePlan& plan, const Session& session) {
     if (const catalog::View* view = session.metadata().catalog->FindView(use.database, use.name)) {
       TL_RETURN_IF_ERROR(session.metadata().accounts.CheckCreatorPrivileges(*view));
     }
+  }
+  for (const binder::DefinerUse& use : plan.definer_uses) {
+    TL_RETURN_IF_ERROR(CheckDefinerUse(use, session));
+  }
+  for (const planner::TableUse& use : plan.explained_uses) {
+    if (CheckTableUse(use, session.account()).ok()) continue;
+    return MakeError(
+        {1345, "HY000"},
+        "EXPLAIN of a view needs the SELECT privilege on the tables and views under it");
   }
   return OkStatus();
 }
@@ -356,6 +390,11 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
         (!plan.is_query || plan.has_exclusive_read) && !plan.writes_only_temporary_tables));
   }
   GeneratedTableReader generated_tables(&session);
+  for (const binder::DefinerUse& entry : plan.definer_uses) {
+    if (!entry.view_name.empty() && entry.use.operation == planner::TableOperation::kSelect) {
+      generated_tables.AllowGrantTable(entry.use.name);
+    }
+  }
   execution::StatementContext context = MakeStatementContext(plan, request);
   // The deadline of max_execution_time is now set, and also ends a wait for a table lock.
   if (!plan.table_uses.empty()) {
@@ -373,6 +412,9 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   // A failed statement keeps its locks.
   if (!access::NeedsNewPlan(outcome.status())) {
     session.transaction().AddTables(plan, *session.metadata().catalog);
+  }
+  if (!outcome.ok() || plan.is_ignore) {
+    TL_RETURN_IF_ERROR(RedactChildTables(outcome.status(), plan.table_uses, session));
   }
   return outcome;
 }

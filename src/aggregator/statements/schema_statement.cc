@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <map>
 #include <string>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -48,13 +50,16 @@ class SchemaAuthorizer {
     return Check(privilege::kDrop, command.table);
   }
   Status operator()(const sql::RenameTables& command) const {
+    RenamedTables renamed;
     for (const auto& [source, target] : command.renames) {
-      TL_RETURN_IF_ERROR(CheckRename(source, target));
+      TL_RETURN_IF_ERROR(CheckRename(source, target, renamed));
     }
     return OkStatus();
   }
   Status operator()(const sql::AlterTable& command) const {
-    if (command.new_name) TL_RETURN_IF_ERROR(CheckRename(command.table, *command.new_name));
+    RenamedTables renamed;
+    if (command.new_name)
+      TL_RETURN_IF_ERROR(CheckRename(command.table, *command.new_name, renamed));
     TL_RETURN_IF_ERROR(CheckParents(command.added, command.table));
     if (command.options.ttl) TL_RETURN_IF_ERROR(Check(privilege::kDelete, command.table));
     if (ChangesOnlyIndexes(command) && Check(privilege::kIndex, command.table).ok()) {
@@ -78,6 +83,9 @@ class SchemaAuthorizer {
   }
 
  private:
+  // The tables that a statement has renamed so far, by their new databases and names.
+  using RenamedTables = std::map<std::pair<std::string, std::string>, catalog::TablePointer>;
+
   static bool ChangesOnlyIndexes(const sql::AlterTable& command) {
     const sql::TableOptions& options = command.options;
     return command.added.foreign_keys.empty() && command.added.checks.empty() &&
@@ -99,9 +107,22 @@ class SchemaAuthorizer {
   Status CheckDatabase(Privileges required, const std::string& name) const {
     return Check(required, {name, std::string(kAnyObject)});
   }
-  Status CheckRename(const sql::TableName& source, const sql::TableName& target) const {
+  Status CheckRename(const sql::TableName& source, const sql::TableName& target,
+                     RenamedTables& renamed) const {
     TL_RETURN_IF_ERROR(Check(privilege::kAlter | privilege::kDrop, source));
-    return Check(privilege::kCreate | privilege::kInsert, target);
+    TL_RETURN_IF_ERROR(Check(privilege::kCreate | privilege::kInsert, target));
+    TL_ASSIGN_OR_RETURN(const std::string from, session_->ResolveDatabase(source.database));
+    TL_ASSIGN_OR_RETURN(const std::string to, session_->ResolveDatabase(target.database));
+    const auto earlier = renamed.extract({from, source.name});
+    const catalog::TablePointer table =
+        earlier ? earlier.mapped() : session_->metadata().catalog->FindTable(from, source.name);
+    renamed[{to, target.name}] = table;
+    if (table == nullptr || from == to) return OkStatus();
+    // Its materialized views move with it.
+    for (const catalog::MaterializedView& view : table->materialized_views) {
+      TL_RETURN_IF_ERROR(Check(privilege::kCreateView, {to, view.name}));
+    }
+    return OkStatus();
   }
   Status CheckParents(const sql::TableElements& elements, const sql::TableName& child) const {
     for (const sql::ForeignKeyDefinition& key : elements.foreign_keys) {
@@ -167,6 +188,7 @@ ddl::SessionContext MakeSessionContext(Session& session, const AccountName& defi
           .visibility = &session,
           .account_name = definer.user,
           .account_host = definer.host,
+          .active_version = session.thread().GetClusterVersion(),
           .check_select_privilege =
               [&session](const sql::TableName& table) {
                 return CheckPrivileges(session.account(), privilege::kSelect, table.database,

@@ -29,6 +29,8 @@ struct ExecutablePlan {
   std::vector<planner::TableUse> table_uses;
   std::vector<catalog::TablePointer> tables;  // Distinct.
   std::vector<planner::TableUse> view_uses;   // Also those under other views.
+  std::vector<binder::DefinerUse> definer_uses;
+  std::vector<planner::TableUse> explained_uses;  // What EXPLAIN shows under the views.
   locking::ResourceSet table_accesses;
   // The written tables that no subquery, join or view of the statement reads a second time.
   std::vector<TableId> write_only_table_ids;

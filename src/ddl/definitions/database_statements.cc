@@ -218,8 +218,13 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
     TL_RETURN_IF_ERROR(session.check_select_privilege({use.database, use.name}));
     view.sources.emplace_back(use.database, use.name);
   }
+  for (const auto& [view_database, view_name, use] : plan.definer_uses) {
+    if (!session.check_select_privilege || !view_name.empty()) continue;
+    TL_RETURN_IF_ERROR(session.check_select_privilege({use.database, use.name}));
+  }
   view.creator_name = session.account_name;
   view.creator_host = session.account_host;
+  view.is_creator_current_user = session.active_version >= cluster_version::kSafetyFixes;
   if (std::ranges::count(ListAllUses(plan), planner::TableUse{name.database, name.name}) != 0) {
     return MakeError(errors::kRecursiveView, "`{}`.`{}` contains view recursion", name.database,
                      name.name);

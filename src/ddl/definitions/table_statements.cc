@@ -116,6 +116,7 @@ class Renamer {
     TL_RETURN_IF_ERROR(RefuseMaterializedView({view->second->database, view->second->name},
                                               "RENAME TABLE", builder_));
     catalog::View renamed = *view->second;
+    if (to.database != renamed.database) AddOmittedSources(renamed);
     renamed.database = to.database;
     renamed.name = to.name;
     entries_.DeleteView(from.database, from.name);
@@ -137,6 +138,25 @@ class Renamer {
       if (table->database == name.database && table->name == name.name) return table;
     }
     return nullptr;
+  }
+
+  // A restored view has no sources in its own database, and one from before release 0.3.0 has none
+  // at all. Their exemption from the definer's privileges must not move to another database.
+  void AddOmittedSources(catalog::View& view) const {
+    const SessionContext& session = builder_.session();
+    if (view.creator_name.empty()) {
+      view.creator_name = session.account_name;
+      view.creator_host = session.account_host;
+    }
+    const auto plan = PlanView(view, builder_.catalog(), session.find_virtual_table);
+    if (plan.ok()) {
+      view.sources.clear();
+      for (const auto& use : plan->table_uses) view.sources.emplace_back(use.database, use.name);
+    } else if (std::ranges::none_of(view.sources, [&](const auto& source) {
+                 return source.first == view.database;
+               })) {
+      view.sources.emplace_back(view.database, "*");  // It can become valid again.
+    }
   }
 
   Status RenameTable(const Table& old_table, const sql::TableName& to) {

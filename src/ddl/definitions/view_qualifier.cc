@@ -122,6 +122,9 @@ class ViewQualifier {
   // The planner does not limit the common tables that are never used.
   bool is_too_large() const { return column_count_ > context_.max_work; }
 
+  // Nor does it check whether the user may see their tables.
+  const Status& visibility_status() const { return visibility_status_; }
+
   // Sets `names` to those of the result's columns as soon as they are known, because the later
   // operands of a recursive table refer to them.
   sql::QueryPointer RewriteQuery(const sql::Query& original, const Scope* outer, Names& names,
@@ -297,11 +300,14 @@ class ViewQualifier {
   }
 
   // Sets `database` unless `name` is a common table. Returns no names for an unknown table.
-  Names ListColumnNames(const sql::TableName& name, std::string& database) const {
+  Names ListColumnNames(const sql::TableName& name, std::string& database) {
     for (auto table = common_tables_.rbegin(); table != common_tables_.rend(); ++table) {
       if (name.database.empty() && table->name == name.name) return table->columns;
     }
     database = name.database.empty() ? context_.database : name.database;
+    if (context_.visibility != nullptr) {
+      visibility_status_.Update(context_.visibility->CheckVisible({database, name.name}));
+    }
     if (const catalog::View* view = context_.catalog->FindView(database, name.name)) {
       return view->column_names;
     }
@@ -321,6 +327,7 @@ class ViewQualifier {
   const bool qualifies_tables_;
   std::deque<CommonTable> common_tables_;  // Those in scope, innermost last.
   size_t column_count_ = 0;
+  Status visibility_status_;
 };
 
 }  // namespace
@@ -331,6 +338,7 @@ StatusOr<sql::QueryPointer> QualifyView(const sql::Query& query,
   ViewQualifier qualifier(context, qualifies_tables);
   Names names;
   sql::QueryPointer qualified = qualifier.RewriteQuery(query, nullptr, names);
+  TL_RETURN_IF_ERROR(qualifier.visibility_status());
   if (!qualifier.is_too_large()) return qualified;
   return MakeError(errors::kStatementTooLarge, "The tables of the view have more than {} columns",
                    context.max_work);

@@ -32,3 +32,13 @@ def test_sessions_of_a_dropped_account_stay_without_privileges(sessions):
         query(tenant, "SELECT id FROM shop.orders")
     with pymysql.connect(host=root.host, port=root.port, user="tenant") as restored:
         assert query(restored, "SELECT id FROM shop.orders") == [(1,)]
+
+
+def test_restored_view_needs_its_definer_in_another_database(sessions):
+    root, tenant = sessions
+    query(root, "RESTORE DATABASE shop FROM 'nightly'")
+    query(tenant, "RENAME TABLE shop.report TO own.report")
+    assert query(tenant, "SELECT id FROM own.report") == [(1,)]
+    query(root, "REVOKE ALL ON shop.* FROM tenant")
+    with pytest.raises(pymysql.MySQLError, match="1356"):
+        query(tenant, "SELECT id FROM own.report")

@@ -84,5 +84,80 @@ TEST_F(PrivilegeTest, ProcessListHidesTheSourcePassword) {
               AllOf(HasSubstr("CHANGE REPLICATION SOURCE"), Not(HasSubstr("secret"))));
 }
 
+TEST_F(PrivilegeTest, ViewReadsAccountTablesAsItsDefiner) {
+  RunAll({"CREATE VIEW names AS SELECT user FROM mysql.user WHERE user = 'root'",
+          "CREATE VIEW account AS SELECT CURRENT_USER() AS name",
+          "CREATE DEFINER = tenant VIEW own AS SELECT user FROM mysql.user",
+          "CREATE DEFINER = tenant VIEW nested AS SELECT name, CURRENT_USER FROM account"});
+  EXPECT_EQ(tenant_->Query("SELECT * FROM names"), "root");
+  EXPECT_EQ(Query("SELECT *, CURRENT_USER() FROM nested"), "root@%,tenant@%,root@%");
+  EXPECT_THAT(Query("SELECT * FROM own"), IsError(1356));
+  for (const char* text :
+       {"CREATE VIEW copy AS SELECT user FROM mysql.user",
+        "CREATE TABLE copy AS SELECT user FROM mysql.user", "SELECT * FROM names, mysql.user"}) {
+    EXPECT_THAT(tenant_->Query(text), IsError(1142)) << text;
+  }
+}
+
+TEST_F(PrivilegeTest, ForUpdateNeedsItsPrivilegeInExpressionsAndViews) {
+  RunAll({"GRANT SELECT ON hr.salaries TO tenant"});
+  ASSERT_EQ(tenant_->Query("CREATE VIEW locked AS SELECT id FROM hr.salaries FOR UPDATE"), "OK");
+  EXPECT_THAT(tenant_->Query("DO (SELECT id FROM hr.salaries FOR UPDATE)"), IsError(1142));
+  EXPECT_THAT(tenant_->Query("SELECT * FROM locked"), IsError(1356));
+  RunAll({"GRANT UPDATE ON hr.salaries TO tenant"});
+  EXPECT_EQ(tenant_->Query("DO (SELECT id FROM hr.salaries FOR UPDATE)"), "OK");
+  EXPECT_EQ(tenant_->Query("SELECT * FROM locked"), "1");
+}
+
+TEST_F(PrivilegeTest, RenameNeedsCreateViewForTheMaterializedViewsThatMove) {
+  RunAll({"CREATE MATERIALIZED VIEW totals AS SELECT COUNT(*) AS total FROM items",
+          "GRANT CREATE, INSERT ON hr.items TO tenant"});
+  for (const char* text :
+       {"RENAME TABLE items TO hr.items", "RENAME TABLE items TO other, other TO hr.items",
+        "ALTER TABLE items RENAME TO hr.items"}) {
+    EXPECT_THAT(tenant_->Query(text), IsError(1142)) << text;
+  }
+  RunAll({"GRANT CREATE VIEW ON hr.totals TO tenant"});
+  EXPECT_EQ(tenant_->Query("RENAME TABLE items TO hr.items"), "OK");
+}
+
+TEST_F(PrivilegeTest, UnusedPartOfAViewListsNoHiddenColumn) {
+  for (const char* query :
+       {"WITH c AS (SELECT * FROM hr.salaries) SELECT 1",
+        "SELECT 1 FROM items WINDOW w AS (ORDER BY (SELECT * FROM hr.salaries))",
+        "WITH c AS (SELECT * FROM hr.missing) SELECT 1"}) {
+    EXPECT_THAT(tenant_->Query(fmt::format("CREATE OR REPLACE VIEW v AS {}", query)), IsError(1142))
+        << query;
+  }
+}
+
+TEST_F(PrivilegeTest, ViewRevealsNothingOfAHiddenInnerView) {
+  RunAll({"CREATE VIEW hr.masked AS SELECT MD5(hidden_amount) AS token FROM hr.salaries",
+          "CREATE VIEW tokens AS SELECT token FROM hr.masked"});
+  EXPECT_THAT(tenant_->Query("EXPLAIN SELECT * FROM tokens"), IsError(1345));
+  EXPECT_THAT(Query("EXPLAIN SELECT * FROM tokens"), HasSubstr("salaries"));
+  RunAll({"ALTER TABLE hr.salaries DROP hidden_amount"});
+  EXPECT_THAT(tenant_->Query("SELECT * FROM tokens"), IsError(1356));
+  EXPECT_THAT(tenant_->Query("SELECT * FROM tokens"), Not(HasSubstr("hidden_amount")));
+  EXPECT_THAT(Query("SELECT * FROM tokens"), HasSubstr("hidden_amount"));
+}
+
+TEST_F(PrivilegeTest, ForeignKeyErrorsRevealNothingOfAHiddenTable) {
+  RunAll({"CREATE TABLE teams (site INT, id INT, PRIMARY KEY (site, id))",
+          "INSERT INTO teams VALUES (1, 1), (2, 2)",
+          "CREATE TABLE hr.members (id INT PRIMARY KEY, site INT, team INT, name VARCHAR(20), "
+          "UNIQUE KEY (site, name), FOREIGN KEY (site, team) REFERENCES shop.teams (site, id) "
+          "ON UPDATE CASCADE)",
+          "INSERT INTO hr.members VALUES (1, 1, 1, 'secret'), (2, 2, 2, 'secret')"});
+  const std::string update = "UPDATE teams SET site = 2 WHERE id = 1";
+  EXPECT_THAT(Query(update), HasSubstr("secret"));
+  EXPECT_THAT(tenant_->Query(update), AllOf(IsError(1062), Not(HasSubstr("secret"))));
+  EXPECT_THAT(tenant_->Query("DELETE FROM teams"), AllOf(IsError(1451), Not(HasSubstr("members"))));
+  EXPECT_EQ(tenant_->Query("DELETE IGNORE FROM teams"), "OK");
+  EXPECT_THAT(tenant_->Query("SHOW WARNINGS"), AllOf(HasSubstr("1451"), Not(HasSubstr("members"))));
+  EXPECT_THAT(tenant_->Query("UPDATE teams SET site = 2, id = 2 WHERE id = 1"), IsError(1062));
+  EXPECT_THAT(tenant_->Query("INSERT INTO teams VALUES (1, 1)"), HasSubstr("'1-1'"));
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

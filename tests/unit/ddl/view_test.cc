@@ -100,6 +100,26 @@ TEST(EarlierViewTest, KeepsItsMeaningIfASourceIsReplaced) {
   }
 }
 
+TEST(EarlierViewTest, KeepsItsReaderAsTheCurrentUser) {
+  test_support::SteppedDatabase database(2);
+  catalog::CatalogEditor editor(*database.catalog());
+  for (const bool is_recent : {false, true}) {
+    editor.PutView({.database = "test",
+                    .name = is_recent ? "recent" : "earlier",
+                    .query = std::string("SELECT CURRENT_USER() <=> 'owner@%' AS is_definer"),
+                    .default_database = "test",
+                    .creator_name = "owner",
+                    .creator_host = "%",
+                    .is_creator_current_user = is_recent});
+  }
+  database.Apply(editor);
+  ASSERT_EQ(database.Run("RENAME TABLE earlier TO renamed").status(), OkStatus());
+  // SteppedDatabase has no session, so it refuses the call that asks for the reader.
+  EXPECT_THAT(database.Run("SELECT * FROM renamed").status().ToString(),
+              testing::HasSubstr("current_user() in this position"));
+  EXPECT_THAT(*database.Run("SELECT * FROM recent"), testing::ElementsAre("1"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Queries, ViewTest, testing::ValuesIn(kQueries));
 
 }  // namespace
