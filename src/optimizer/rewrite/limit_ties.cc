@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <vector>
 
 #include "logical/traversal.h"
@@ -35,30 +36,76 @@ std::vector<OrderKey> ListRowKeys(const LogicalQuery& query, const Source& table
   return keys;
 }
 
-}  // namespace
+// Returns keys in which two rows of `query` differ unless their outputs are equal.
+std::vector<OrderKey> ListTieKeys(const LogicalQuery& query, const SlotTable& slots) {
+  const Source& source = *query.from.sources[0];
+  if (query.from.sources.size() == 1 && source.kind == Source::Kind::kTable && !query.is_grouped &&
+      !query.is_distinct) {
+    return ListRowKeys(query, source, slots);
+  }
+  std::vector<OrderKey> keys;
+  if (query.is_grouped && !query.is_distinct && !query.rollup &&
+      std::ranges::all_of(query.group_keys, [](const Expression& key) { return IsColumn(key); })) {
+    for (const Expression& key : query.group_keys) keys.push_back({key});
+    return keys;
+  }
+  for (const Output& output : query.outputs) {
+    if (output.value->HasAny(expression::kUsesColumns)) keys.push_back({output.value});
+  }
+  return keys;
+}
 
-void BreakLimitTies(LogicalQuery& query, const SlotTable& slots) {
+// Returns the set operation, recursion or JSON_TABLE() whose order the rows of `query` have in
+// every plan, or null.
+const Source* FindSequentialSource(const LogicalQuery& query) {
+  if (!query.order.empty() || query.is_grouped || !query.windows.empty() ||
+      query.from.sources.size() != 1) {
+    return nullptr;
+  }
+  using enum Source::Kind;
+  const Source& source = *query.from.sources[0];
+  if (source.kind == kDerived) return FindSequentialSource(*source.query);
+  return source.kind == kAppend || source.kind == kRecursion || source.kind == kJsonTable ? &source
+                                                                                          : nullptr;
+}
+
+void AppendSortKey(OrderKey key, LogicalQuery& query) {
+  if (std::ranges::none_of(query.order, [&](const OrderKey& other) {
+        return IsSameValue(other.value, key.value);
+      })) {
+    query.order.push_back(std::move(key));
+  }
+}
+
+// BreakLimitTies(), also if the LIMIT belongs to an enclosing block.
+void BreakTies(LogicalQuery& query, const SlotTable& slots) {
   // Without sort keys, the rows of a sorted derived table keep its order.
-  if (!query.limit || query.outputs.empty() || query.is_volatile || query.from.sources.empty() ||
+  if (query.outputs.empty() || query.is_volatile || query.from.sources.empty() ||
       (query.order.empty() && query.from.HasOrderedSource())) {
     return;
   }
-  std::vector<OrderKey> keys;
-  if (const Source& source = *query.from.sources[0]; query.from.sources.size() == 1 &&
-                                                     source.kind == Source::Kind::kTable &&
-                                                     !query.is_grouped && !query.is_distinct) {
-    keys = ListRowKeys(query, source, slots);
-  } else {
-    for (const Output& output : query.outputs) {
-      if (output.value->HasAny(expression::kUsesColumns)) keys.push_back({output.value});
+  // Applications rely on that order, as in `... UNION ALL SELECT 'default' LIMIT 1`, and a sort
+  // would not stop a recursion.
+  if (const Source* source = FindSequentialSource(query)) {
+    for (const auto* branches : {&source->branches, &source->steps}) {
+      for (const logical::Branch& branch : *branches) BreakTies(*branch.query, slots);
+    }
+    return;
+  }
+  if (query.order.empty() && !query.windows.empty() && !query.is_distinct) {
+    // As in MySQL, each window sorts the rows of the preceding one, and they keep that order.
+    for (const logical::LogicalWindow& window : std::views::reverse(query.windows)) {
+      for (const Expression& key : window.partition_keys) AppendSortKey({key}, query);
+      for (const OrderKey& key : window.order_keys) AppendSortKey(key, query);
     }
   }
-  for (OrderKey& key : keys) {
-    if (std::ranges::none_of(query.order, [&](const OrderKey& other) {
-          return IsSameValue(other.value, key.value);
-        }))
-      query.order.push_back(std::move(key));
-  }
+  for (OrderKey& key : ListTieKeys(query, slots)) AppendSortKey(std::move(key), query);
+}
+
+}  // namespace
+
+void BreakLimitTies(LogicalQuery& query, const SlotTable& slots) {
+  if (query.limit) BreakTies(query, slots);
 }
 
 void BreakTiesOfRepeatedSubqueries(const LogicalQuery& root, const LogicalStatement& statement) {

@@ -9,6 +9,7 @@ namespace twinleaf::optimizer {
 
 // If `query` has a LIMIT, appends sort keys until its tied rows have equal outputs. They follow the
 // index that has the order of `query`, if there is one, so that the scan still stops early.
+// A set operation or recursion without ORDER BY keeps its order, and its operands get the keys.
 void BreakLimitTies(LogicalQuery& query, const SlotTable& slots);
 
 // Calls BreakLimitTies() for all blocks of each subquery that `root` uses several times: through an
