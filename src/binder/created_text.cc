@@ -21,18 +21,28 @@ StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingSta
       state.collation == Collation::kBinary || !IsCreatedText(value)) {
     return value;
   }
+  // The names of the system do not depend on the connection.
+  if (value->IsCall({FunctionId::kDatabase, FunctionId::kUser, FunctionId::kCurrentUser,
+                     FunctionId::kCurrentRole, FunctionId::kVersion, FunctionId::kCharset,
+                     FunctionId::kCollation})) {
+    return value;
+  }
   // The rules of coercion must still recognize a text that also stands for a number or a time.
   if (value->IsCall({FunctionId::kDateAdd, FunctionId::kDateSub, FunctionId::kAddtime,
                      FunctionId::kSubtime}) ||
       MakeFunctionSpecificOperand(value, expression::Conversion::kDouble) != nullptr) {
     return value;
   }
+  // As in MySQL, UUID() is utf8mb3, so that its variable is comparable to any utf8mb4 column.
+  const bool is_utf8mb3 = value->IsCall(FunctionId::kUuid) &&
+                          GetCollationInfo(state.collation).character_set == CharacterSet::kUtf8mb4;
+  const Collation collation = is_utf8mb3 ? Collation::kUtf8mb3GeneralCi : state.collation;
   // COLLATE or CAST would make the collation prevail over that of a column.
   return expression::MakeCall(
       FunctionId::kConcat,
       {std::move(value),
        expression::MakeConstant(Value::String(""),
-                                DataType::Varchar(0, state.collation).WithNullable(false))});
+                                DataType::Varchar(0, collation).WithNullable(false))});
 }
 
 const Expression& RemoveConnectionCollation(const Expression& value) {
