@@ -160,6 +160,7 @@ class Substitution {
       const size_t wildcard_offset = is_pattern ? text.find('%') : std::string_view::npos;
       return text.size() < column_->type().length && wildcard_offset >= text.size() - 1;
     }
+    if (operand->type().IsBinaryString()) return false;  // X'0100' is compared as 256.
     const double number = ConvertToDouble(value);
     const auto [minimum, maximum] = GetLimits(column_->type());
     return number < maximum &&
