@@ -81,6 +81,10 @@ struct PlanContext {
   bool reads_summaries_from_snapshot =
       false;                                 // An INSERT ... SELECT with GROUP BY locks no source.
   bool refuses_unrestricted_writes = false;  // sql_safe_updates
+  // For the INSERT by which ALTER TABLE copies a table: it converts as a schema job does, and 0 is
+  // an explicit AUTO_INCREMENT value.
+  bool converts_stored_values = false;
+  bool keeps_zero_ids = false;
   size_t max_work = kMaxPlanningWork;  // Beyond it, planning fails with errors::kStatementTooLarge.
 };
 

@@ -60,6 +60,7 @@ StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, S
   ++statement_.volatile_call_count;
   TL_ASSIGN_OR_RETURN(Expression value, expressions_.BindExpression(*node.arguments[0], scope));
   assigned_variables_[node.name] = value->type();
+  substituted_variables_.erase(node.name);
   return MakeCall(FunctionId::kSetUserVariable, {name, std::move(value)});
 }
 

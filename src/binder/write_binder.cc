@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "binder/transitional_value.h"
 #include "expression/coercion/coercion.h"
 
 namespace twinleaf::binder {
@@ -23,11 +24,10 @@ StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view st
 Status OrderAliasesOfOneTable(std::vector<Source*>& sources,
                               std::vector<plan::WriteTarget>& targets) {
   const auto assigns_key = [](const plan::WriteTarget& target) {
-    return std::ranges::any_of(target.assignments, [&](const plan::Assignment& assignment) {
-      return std::ranges::count(target.table->shard_key, assignment.column) != 0 ||
-             std::ranges::count(target.table->GetPrimaryIndex().columns, assignment.column,
-                                &catalog::IndexColumn::position) != 0;
-    });
+    const auto is_assigned = [&](uint32_t position) { return target.AssignsColumn(position); };
+    return std::ranges::any_of(target.table->shard_key, is_assigned) ||
+           std::ranges::any_of(target.table->GetPrimaryIndex().columns, is_assigned,
+                               &catalog::IndexColumn::position);
   };
   for (size_t i = 0; i < sources.size(); ++i) {
     for (size_t j = i + 1; j < sources.size(); ++j) {
@@ -78,9 +78,12 @@ Status WriteBinder::BindRowRules(const Source& source, plan::WriteTarget& target
   target.row.assign(source.slots.begin(), source.slots.end());
   Scope row = MakeRowScope(source, binder_.state().statement.slots);
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
-    const std::optional<std::string>& text = table.columns[position].generation_expression;
-    if (!text) continue;
-    TL_ASSIGN_OR_RETURN(Expression value, binder_.expressions().BindStoredExpression(*text, row));
+    if (!table.columns[position].generation_expression) continue;
+    TL_ASSIGN_OR_RETURN(
+        Expression value,
+        BindTransitionalValue(table.columns[position], [&](const std::string& text) {
+          return binder_.expressions().BindStoredExpression(text, row);
+        }));
     target.generated_columns.push_back({position, std::move(value)});
   }
   for (const catalog::CheckConstraint& check : table.checks) {
@@ -171,9 +174,18 @@ StatusOr<std::vector<Source*>> WriteBinder::BindUpdateTargets(
                         BindAssignment(*source, column.position, *assignment.value, scope));
     const Slot slot = source->first_slot + column.position;
     if (foreign_reads.contains(slot)) early_reads->insert(slot);
+    if (!Intersect(foreign_reads, source->slots).empty()) {
+      TL_ASSIGN_OR_RETURN(const auto dependents, BindGeneratedValues(*source, {slot}));
+      for (const plan::Assignment& dependent : dependents) {
+        if (foreign_reads.contains(source->first_slot + dependent.column))
+          early_reads->insert(slot);
+      }
+    }
     AddAll(Subtract(GetSlots(modify.targets[index].assignments.back().value), source->slots),
            &foreign_reads);
   }
+  for (size_t i = 0; i < sources.size(); ++i)
+    TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   TL_RETURN_IF_ERROR(OrderAliasesOfOneTable(sources, modify.targets));
   return sources;
 }

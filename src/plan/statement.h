@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_PLAN_STATEMENT_H_
 #define TWINLEAF_PLAN_STATEMENT_H_
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -33,6 +34,12 @@ struct Check {
 
 // A table that a statement writes. The expressions read the row from `row`.
 struct WriteTarget {
+  // Returns whether `assignments` or `automatic_assignments` write the column at `position`.
+  bool AssignsColumn(uint32_t position) const {
+    return std::ranges::count(assignments, position, &Assignment::column) > 0 ||
+           std::ranges::count(automatic_assignments, position, &Assignment::column) > 0;
+  }
+
   TablePointer table;
   Slots row;  // One slot for each column, hidden ones included.
   // For UPDATE and ON DUPLICATE KEY UPDATE. Applied to `row` in order, so that each sees the
@@ -61,7 +68,8 @@ struct Insert {
 
   // Writes `proposed_row`, with defaults filled in and NULL for an omitted AUTO_INCREMENT or hidden
   // key column. The values are not yet converted to the column types. A VALUES list is a Values
-  // node. Any other source must be read to its end before the first write.
+  // node, whose expressions read the converted values before them from `target.row`. Any other
+  // source must be read to its end before the first write.
   NodePointer source;
   Slots proposed_row;  // One slot for each column.
   // For kUpdate, the assignments see the existing row in `target.row` and the converted new row in
@@ -84,8 +92,16 @@ struct Insert {
     Slot slot = 0;
   };
   std::vector<RowVariable> row_variables = {};
-  // The positions of all columns, in the order in which VALUES are evaluated. Empty if ascending.
-  std::vector<uint32_t> evaluation_order = {};
+  // For each row of VALUES: the positions of all columns, in the order of evaluation. An element is
+  // empty if the order is ascending.
+  std::vector<std::vector<uint32_t>> evaluation_orders = {};
+  // For another source: the steps that fill `target.row`, or none if `proposed_row` is complete. A
+  // null value stands for the column's slot of `proposed_row`. Any other reads the source's slots,
+  // and the converted results of the earlier steps.
+  std::vector<Assignment> row_steps = {};
+  Slots file_variables = {};            // The fields of LOAD DATA that are read into variables.
+  bool converts_stored_values = false;  // See PlanContext.
+  bool keeps_zero_ids = false;
   // The source has no order, and its rows can reference each other.
   bool writes_parents_first = false;
   // The table's generated columns, in order. They are computed from the converted row in

@@ -176,6 +176,7 @@ class Explainer {
       for (size_t i = 0; i < route.keys.size(); ++i) {
         const Expression& value = values->rows[i][position];
         route.keys[i].push_back(value);
+        is_routed &= !value->HasAny(expression::kUsesColumns);
         is_routed &= value->type().id != TypeId::kNull || table.columns[position].sequence_id == 0;
       }
     }

@@ -135,17 +135,21 @@ Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
 Status StatementPlanner::Finish(const LogicalQuery& query, plan::NodePointer* root,
                                 SlotSet required, std::span<plan::WriteTarget> targets) {
   result_.statement.warnings = MakeLegacyCollationWarnings(query, logical_, targets);
+  std::vector<Expression*> values;
   for (plan::WriteTarget& target : targets) {
-    for (plan::Assignment& assignment : target.assignments) {
-      TL_ASSIGN_OR_RETURN(assignment.value, planner_.LowerForAggregator(assignment.value));
+    for (plan::Assignment& assignment : target.assignments) values.push_back(&assignment.value);
+  }
+  if (auto* insert = std::get_if<plan::Insert>(&result_.statement.body)) {
+    for (plan::Assignment& step : insert->row_steps) {
+      if (step.value != nullptr) values.push_back(&step.value);
     }
+  }
+  for (Expression* value : values) {
+    TL_ASSIGN_OR_RETURN(*value, planner_.LowerForAggregator(*value));
   }
   SlotResolver resolver(logical_.slots, planner_.expressions().subqueries());
-  for (plan::WriteTarget& target : targets) {
-    for (plan::Assignment& assignment : target.assignments) {
-      TL_RETURN_IF_ERROR(resolver.ResolveExpression(assignment.value, &required));
-    }
-  }
+  for (Expression* value : values)
+    TL_RETURN_IF_ERROR(resolver.ResolveExpression(*value, &required));
   result_.statement.advance_reads = planner_.expressions().advance_reads();
   for (Expression& read : result_.statement.advance_reads)
     TL_RETURN_IF_ERROR(resolver.ResolveExpression(read, &required));

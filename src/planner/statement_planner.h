@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_PLANNER_STATEMENT_PLANNER_H_
 #define TWINLEAF_PLANNER_STATEMENT_PLANNER_H_
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,15 +49,20 @@ class StatementPlanner {
 
   // plan_insert.cc
   StatusOr<InsertTarget> BindInsertTarget(const sql::TableName& name, bool is_replace);
-  // Fills the null elements of `values` with defaults, and resolves references within the row.
-  Status CompleteRow(InsertTarget& target, ExpressionList& values);
-  StatusOr<ExpressionList> BindValueRow(const sql::ExpressionList& nodes, InsertTarget& target);
+  // Appends the defaults of the columns that `steps` do not assign, and of `default_columns`.
+  Status CompleteRow(InsertTarget& target, std::vector<plan::Assignment>& steps,
+                     const std::set<uint32_t>& default_columns = {});
+  // Returns the values of all columns, in the order of evaluation.
+  StatusOr<std::vector<plan::Assignment>> BindValueRow(const sql::ExpressionList& nodes,
+                                                       InsertTarget& target);
   Status PlanInsertQuery(const sql::InsertStatement& statement, InsertTarget& target);
   // The proposed row gets the types of `values`, or those of the columns if it is null.
   StatusOr<plan::Insert*> StartInsert(const InsertTarget& target, const ExpressionList* values,
                                       bool is_replace, bool is_ignore);
-  // Makes `insert` take one row of `values` for each of `rows`.
-  Status FinishInsert(JoinGroup rows, const ExpressionList& values, plan::Insert& insert);
+  // Makes `insert` take one row of `outputs` for each of `rows`. The non-null `values` are added to
+  // `outputs`, in the slots of the proposed row.
+  Status FinishInsert(JoinGroup rows, std::vector<Output> outputs, const ExpressionList& values,
+                      plan::Insert& insert);
   Status BindUpsert(const sql::InsertStatement& statement, const InsertTarget& target,
                     const LogicalQuery* query, plan::Insert& insert);
 

@@ -178,6 +178,7 @@ class Assignment {
     Int128 bits = 0;
     if (!source_.IsNumeric()) ConvertToText();
     if (IsText()) {
+      if (source_.IsString()) ConvertLatin1Bytes(source_, Collation::kBinary, &value_);
       for (const char byte : value_.GetString())
         bits = std::min(bits << 8 | static_cast<uint8_t>(byte), maximum + 1);
     } else {
@@ -378,6 +379,7 @@ class Assignment {
                           range.min, range.max);
     } else {
       ConvertToText();
+      ConvertLatin1Bytes(source_, column_.collation, &value_);
       const std::string_view text =
           column_.IsBinaryString() ? value_.GetString() : TrimTrailingSpaces(value_.GetString());
       number = GetMemberNumber(column_, text);

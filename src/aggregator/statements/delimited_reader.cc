@@ -125,7 +125,8 @@ Status DelimitedReader::ReadPreamble() {
     }
   }
   Record record;
-  for (uint64_t i = 0; i < format_->ignored_line_count; ++i) {
+  // A record that starts on an ignored line is ignored as a whole.
+  while (terminator_count_ < format_->ignored_line_count) {
     TL_ASSIGN_OR_RETURN(const bool has_line, ReadLine(true, &record));
     if (!has_line) break;
     TL_RETURN_IF_ERROR(CheckHeader(record, true));
@@ -149,8 +150,8 @@ Status DelimitedReader::CheckHeader(const Record& record, bool is_ignored) const
     if (!is_in_record(field_names_[i]) && !names_assigned_column(i)) return OkStatus();
   }
   if (!is_ignored) {
-    return MakeFormatError(
-        fmt::format("it holds the column names; add IGNORE {} LINES", record_line_number_));
+    return MakeFormatError(fmt::format("it holds the column names; add IGNORE {} LINES",
+                                       record_terminator_count_ + 1));
   }
   if (record.size() > 1 && record[1] && record[1]->starts_with(' ')) {
     return MakeFormatError(
@@ -172,6 +173,7 @@ StatusOr<bool> DelimitedReader::ReadLine(bool is_ignored, Record* record) {
   }
   if (Peek(1).empty()) return false;
   record_line_number_ = current_line_number_;
+  record_terminator_count_ = terminator_count_;
   record_size_ = 0;
   size_t field_count = 0;
   for (FieldEnd end = FieldEnd::kField; end == FieldEnd::kField; ++field_count) {
@@ -193,10 +195,13 @@ StatusOr<DelimitedReader::FieldEnd> DelimitedReader::ReadField(bool is_ignored,
   has_null_marker_ = false;
   const std::string& enclosure = format_->enclosure;
   if (!enclosure.empty() && Consume(enclosure)) {
-    TL_RETURN_IF_ERROR(ReadEnclosedText(&text));
+    TL_RETURN_IF_ERROR(ReadEnclosedText(is_ignored, &text));
     if (const std::optional<FieldEnd> end = ConsumeFieldEnd()) {
       if (has_null_marker_ && text == "N") field->reset();
       return *end;
+    }
+    if (is_ignored && terminator_count_ >= format_->ignored_line_count) {
+      return MakeFormatError(fmt::format("a field has no closing {}", enclosure));
     }
     if (!is_ignored) {
       return MakeFormatError(fmt::format(
@@ -211,7 +216,7 @@ StatusOr<DelimitedReader::FieldEnd> DelimitedReader::ReadField(bool is_ignored,
     end = ConsumeFieldEnd();
     if (end) break;
     if (has_escape && Consume(format_->escape)) {
-      TL_RETURN_IF_ERROR(ReadEscapeSequence(&text));
+      TL_RETURN_IF_ERROR(ReadEscapeSequence(is_ignored, &text));
       continue;
     }
     const char byte = Peek(1).front();
@@ -234,7 +239,7 @@ StatusOr<DelimitedReader::FieldEnd> DelimitedReader::ReadField(bool is_ignored,
   return *end;
 }
 
-Status DelimitedReader::ReadEnclosedText(std::string* text) {
+Status DelimitedReader::ReadEnclosedText(bool is_ignored, std::string* text) {
   const std::string& enclosure = format_->enclosure;
   while (!Peek(1).empty()) {
     if (Consume(enclosure)) {
@@ -242,8 +247,10 @@ Status DelimitedReader::ReadEnclosedText(std::string* text) {
       text->append(enclosure);
       ++record_size_;
     } else if (!format_->escape.empty() && Consume(format_->escape)) {
-      TL_RETURN_IF_ERROR(ReadEscapeSequence(text));
+      TL_RETURN_IF_ERROR(ReadEscapeSequence(is_ignored, text));
     } else {
+      const std::string& terminator = format_->line_terminator;
+      terminator_count_ += Peek(terminator.size()).starts_with(terminator);
       current_line_number_ += Peek(1).starts_with('\n');
       AppendOrdinaryBytes(text);
     }
@@ -251,15 +258,21 @@ Status DelimitedReader::ReadEnclosedText(std::string* text) {
   return MakeFormatError(fmt::format("a field has no closing {}", enclosure));
 }
 
-Status DelimitedReader::ReadEscapeSequence(std::string* text) {
+Status DelimitedReader::ReadEscapeSequence(bool is_ignored, std::string* text) {
   constexpr std::string_view kLetters = "0bnrtZN";
   constexpr std::string_view kBytes("\0\b\n\r\t\x1aN", kLetters.size());
+  // Exporters escape these whatever the terminators and the enclosure are.
+  constexpr std::string_view kLiteralBytes("\0\t\"'", 4);
   const std::string_view input = Peek(1);
   const size_t index = input.empty() ? kLetters.npos : kLetters.find(input.front());
-  if (index == kLetters.npos && (input.empty() || absl::ascii_isalnum(input.front()))) {
+  const auto is_literal = [&](char byte) {
+    return is_special_[static_cast<uint8_t>(byte)] || kLiteralBytes.find(byte) != input.npos;
+  };
+  if (input.empty() || (index == kLetters.npos && !is_ignored && !is_literal(input.front()))) {
+    const bool is_ascii = input.empty() || absl::ascii_isascii(input.front());
     return MakeFormatError(fmt::format(
         "{}{} is not an escape sequence; add ESCAPED BY '' if the file has no escape sequences",
-        format_->escape, input.substr(0, 1)));
+        format_->escape, is_ascii ? input.substr(0, 1) : " before a non-ASCII character"));
   }
   text->push_back(index == kLetters.npos ? input.front() : kBytes[index]);
   has_null_marker_ |= input.front() == 'N';
@@ -293,6 +306,7 @@ bool DelimitedReader::ConsumeLineTerminator() {
     return false;
   }
   ++current_line_number_;
+  ++terminator_count_;
   return true;
 }
 

@@ -49,8 +49,8 @@ class DelimitedReader {
   bool ReadPlainLine(Record* record);
   StatusOr<bool> ReadLine(bool is_ignored, Record* record);
   StatusOr<FieldEnd> ReadField(bool is_ignored, std::optional<std::string>* field);
-  Status ReadEnclosedText(std::string* text);
-  Status ReadEscapeSequence(std::string* text);
+  Status ReadEnclosedText(bool is_ignored, std::string* text);
+  Status ReadEscapeSequence(bool is_ignored, std::string* text);
   void AppendOrdinaryBytes(std::string* text);
   std::optional<FieldEnd> ConsumeFieldEnd();
   bool IsAtKeptCarriageReturn() { return keeps_carriage_returns_ && Peek(2).starts_with("\r\n"); }
@@ -80,6 +80,10 @@ class DelimitedReader {
   size_t record_size_ = 0;
   uint64_t current_line_number_ = 1;
   uint64_t record_line_number_ = 0;
+  // The line terminators so far, also those in enclosed fields. IGNORE n LINES counts these. Valid
+  // up to the first record.
+  uint64_t terminator_count_ = 0;
+  uint64_t record_terminator_count_ = 0;  // Before the last record.
   // With one field, an empty line is an empty string unless only empty lines follow it.
   uint64_t pending_empty_line_count_ = 0;
 };

@@ -1,37 +1,18 @@
 #include "aggregator/statements/record_batch.h"
 
-#include <absl/strings/ascii.h>
 #include <re2/re2.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
+#include "execution/write/loaded_fields.h"
 #include "io/long_work.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
 constexpr std::string_view kMemorySubject = "Buffering the lines of LOAD DATA";
-
-// MySQL would read 01/02/27 as 2001-02-27, which is hardly ever what the file means.
-Status CheckDateOrder(const DateField& field, std::string_view text, uint64_t line_number) {
-  constexpr size_t kYearSize = 4;
-  constexpr size_t kDateSize = 8;
-  constexpr size_t kDateTimeSize = 14;
-  const auto* const begin = std::ranges::find_if_not(text, absl::ascii_isspace);
-  const size_t digit_count = std::find_if_not(begin, text.end(), absl::ascii_isdigit) - begin;
-  if (digit_count == 0 || (digit_count == kYearSize && begin + digit_count != text.end()) ||
-      digit_count == kDateSize || digit_count >= kDateTimeSize ||
-      text.find_first_not_of('0') == text.npos) {
-    return OkStatus();
-  }
-  return MakeError(
-      errors::kIncorrectValue,
-      "Incorrect date value: '{:.64}' for column '{}' at line {}; it must start with a "
-      "four-digit year, or be read into a variable and converted with STR_TO_DATE()",
-      text, field.column_name, line_number);
-}
 
 }  // namespace
 
@@ -59,13 +40,15 @@ size_t RecordBatch::GetSize() const {
 }
 
 Status RecordBatch::AddLineNumber(const Status& error) const {
-  static const RE2 row_pattern("(?s)(.*) at row (\\d+)", RE2::Latin1);
+  static const RE2 row_pattern("(?s)(.*) at row (\\d+)(; .*)?", RE2::Latin1);
   const std::string message(GetMessage(error));
   std::string cause;
   size_t row_number = 0;
-  if (RE2::FullMatch(message, row_pattern, &cause, &row_number) && row_number >= 1 &&
+  std::string remedy;
+  if (RE2::FullMatch(message, row_pattern, &cause, &row_number, &remedy) && row_number >= 1 &&
       row_number <= line_numbers_.size()) {
-    return MakeError(GetErrorCode(error), "{} at line {}", cause, line_numbers_[row_number - 1]);
+    return MakeError(GetErrorCode(error), "{} at line {}{}", cause, line_numbers_[row_number - 1],
+                     remedy);
   }
   return MakeError(GetErrorCode(error), "{} (while loading lines {} to {})", message,
                    line_numbers_.front(), line_numbers_.back());
@@ -132,7 +115,9 @@ Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
     batch.line_numbers_.push_back(reader_->line_number());
     for (const DateField& field : date_fields_) {
       const std::optional<std::string_view>& text = record_[field.index];
-      if (text) TL_RETURN_IF_ERROR(CheckDateOrder(field, *text, reader_->line_number()));
+      if (!text) continue;
+      TL_RETURN_IF_ERROR(
+          execution::CheckDateOrder(*text, {field.column_name, reader_->line_number()}, "line"));
     }
     for (size_t i = 0; i < record_.size(); ++i) {
       std::optional<std::string_view> field = record_[i];
@@ -146,7 +131,8 @@ Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
 }
 
 bool ReadsTables(const ExecutablePlan& plan) {
-  return std::ranges::count(plan.table_uses, planner::TableOperation::kSelect,
+  return plan.uses_temporary_table ||
+         std::ranges::count(plan.table_uses, planner::TableOperation::kSelect,
                             &planner::TableUse::operation) != 0;
 }
 

@@ -257,7 +257,12 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
   const auto load_rows = [&](const catalog::Catalog& catalog, access::LoadId load_id,
                              ddl::ProgressReporter report) -> StatusOr<ddl::LoadSize> {
     planner::PlanContext context = MakePlanContext(session, request.parameters);
-    context.catalog = &catalog;
+    catalog::Catalog visible_catalog = catalog;
+    for (const auto& [database, tables] : context.catalog->temporary_tables()) {
+      for (const auto& [name, temporary_table] : tables)
+        visible_catalog.AddTemporaryTable(temporary_table);
+    }
+    context.catalog = &visible_catalog;
     TL_ASSIGN_OR_RETURN(const PlanPointer plan, BuildPlan(statement, context));
     TL_RETURN_IF_ERROR(CheckPlanPrivileges(*plan, session));
     const catalog::TablePointer current = catalog.FindTable(table->id);

@@ -50,6 +50,13 @@ std::string FindFormerName(const sql::AlterTable& alter, const std::string& name
   return name;
 }
 
+// Where the first rows of a table come from.
+enum class RowSource {
+  kQuery,
+  kFormerTable,
+  kFormerTableWithIds,  // Its AUTO_INCREMENT column remains, so 0 is an id like any other.
+};
+
 class StatementRunner {
  public:
   explicit StatementRunner(const Request& request) : request_(request), session_(request.session) {}
@@ -73,7 +80,7 @@ class StatementRunner {
     }));
     TL_RETURN_IF_ERROR(AssignStorage(table));
     if (insert.query != nullptr)
-      TL_RETURN_IF_ERROR(FillTable(table, std::move(insert), /*is_copy=*/false));
+      TL_RETURN_IF_ERROR(FillTable(table, std::move(insert), RowSource::kQuery));
     return AddTable(std::move(table)).status();
   }
 
@@ -132,9 +139,13 @@ class StatementRunner {
     }
     sql::InsertStatement insert;
     std::vector<std::string> sources;
+    RowSource row_source = RowSource::kFormerTable;
     for (const catalog::Column& column : table.columns) {
       const std::string source = FindFormerName(alter, column.name);
       if (column.is_hidden || column.IsGenerated() || source.empty()) continue;
+      if (column.sequence_id != 0 &&
+          old_table->FindColumn(source) == old_table->FindAutoIncrementColumn())
+        row_source = RowSource::kFormerTableWithIds;
       insert.columns.push_back(column.name);
       sources.push_back(sql::QuoteIdentifier(source));
     }
@@ -150,7 +161,10 @@ class StatementRunner {
                                     sql::QuoteIdentifier(old_table->database),
                                     sql::QuoteIdentifier(old_table->name), fmt::join(key, ","))));
     TL_RETURN_IF_ERROR(AssignStorage(table));
-    TL_RETURN_IF_ERROR(FillTable(table, std::move(insert), /*is_copy=*/true));
+    const uint64_t last_insert_id = session_.GetLastInsertId();
+    TL_RETURN_IF_ERROR(FillTable(table, std::move(insert), row_source));
+    session_.SetLastInsertId(last_insert_id);
+    request_.result.last_insert_id = 0;
     RemoveTable(old_table, /*keeps_rows=*/false);
     return AddTable(std::move(table)).status();
   }
@@ -216,7 +230,8 @@ class StatementRunner {
   }
 
   // Meanwhile the table has another name, because the query can read the one that it will hide.
-  Status FillTable(Table definition, sql::InsertStatement insert, bool is_copy) {
+  Status FillTable(Table definition, sql::InsertStatement insert, RowSource source) {
+    const bool is_copy = source != RowSource::kQuery;
     definition.name = ddl::MakeInternalName(definition.name);
     insert.table = {definition.database, definition.name};
     TL_ASSIGN_OR_RETURN(const TablePointer table, AddTable(std::move(definition)));
@@ -224,6 +239,8 @@ class StatementRunner {
       planner::PlanContext context = MakePlanContext(request_);
       // An added NOT NULL column gets its implicit default. Conversions stay strict.
       context.settings.is_strict &= !is_copy;
+      context.converts_stored_values = is_copy;
+      context.keeps_zero_ids = source == RowSource::kFormerTableWithIds;
       TL_ASSIGN_OR_RETURN(const PlanPointer plan, session_.compiler().Plan({insert}, context));
       return ExecutePlanForClient(*plan, request_);
     });

@@ -583,10 +583,12 @@ class Alteration {
     Column& column = table_.columns[position];
     if (const std::optional<uint32_t> old_position = old_.FindColumnById(column.id)) {
       const Column& old_column = old_.columns[*old_position];
+      // The same text can name another column after a statement that drops or renames one.
       const auto is_kept = [this](uint32_t input) {
-        return old_.FindColumnById(table_.columns[input].id).has_value();
+        const std::optional<uint32_t> old_input = old_.FindColumnById(table_.columns[input].id);
+        return old_input && old_input == old_.FindColumn(table_.columns[input].name);
       };
-      if (column.default_expression == old_column.default_expression &&
+      if (old_column.IsGenerated() && column.default_expression == old_column.default_expression &&
           column.type.WithNullable(true) == old_column.type.WithNullable(true) &&
           std::ranges::all_of(graph.GetColumns({ElementKind::kColumn, position}), is_kept) &&
           CanChangeInPlace(old_column.name, old_column.type, column.type, transition_.conditions)) {

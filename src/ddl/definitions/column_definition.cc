@@ -44,8 +44,7 @@ StatusOr<Value> EvaluateForColumn(const expression::Expression& bound,
                                   const catalog::Column& column,
                                   expression::EvaluationContext& evaluation) {
   Value value;
-  TL_RETURN_IF_ERROR(bound.Evaluate({}, evaluation, &value));
-  TL_RETURN_IF_ERROR(AssignToColumn(bound.type(), column.type, {column.name}, evaluation, &value));
+  TL_RETURN_IF_ERROR(bound.EvaluateForColumn({}, column.type, {column.name}, evaluation, &value));
   return value;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "binder/transitional_value.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/jobs/job.h"
 #include "ddl/jobs/row_expiration.h"
@@ -142,8 +143,12 @@ class Batch {
       const std::optional<uint32_t> position = table_->FindColumnById(id);
       if (!position.has_value()) return MakeMismatchError();
       const catalog::Column& column = table_->columns[*position];
-      const std::string text = column.generation_expression.value_or("NULL");
-      TL_ASSIGN_OR_RETURN(expression::ExpressionPtr value, BindStoredExpression(text, *table_));
+      const auto bind = [&](const std::string& text) {
+        return BindStoredExpression(text, *table_);
+      };
+      TL_ASSIGN_OR_RETURN(expression::ExpressionPtr value,
+                          column.generation_expression ? binder::BindTransitionalValue(column, bind)
+                                                       : bind("NULL"));
       assignments.emplace_back(*position, std::move(value));
     }
     const DataType sequence_type = DataType::BigInt(/*is_unsigned=*/true);
@@ -158,9 +163,8 @@ class Batch {
           TL_RETURN_IF_ERROR(execution::ConvertIntoColumn(row[value->index()], value->type(),
                                                           column, target, evaluation_, &stored));
         } else if (column.sequence_id == 0) {
-          TL_RETURN_IF_ERROR(value->Evaluate(row, evaluation_, &stored));
           TL_RETURN_IF_ERROR(
-              AssignToColumn(value->type(), column.type, target, evaluation_, &stored));
+              value->EvaluateForColumn(row, column.type, target, evaluation_, &stored));
         }
         if (column.sequence_id == 0 || !stored.is_null()) continue;
         TL_ASSIGN_OR_RETURN(

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "binder/transitional_value.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/table_editor.h"
 #include "execution/write/transitional_columns.h"
@@ -21,6 +22,11 @@ Status FitToColumn(const catalog::Column& column, Value* value) {
   ConversionContext conversion;
   conversion.strict = false;
   return AssignToColumn(type, type, {column.name}, conversion, value);
+}
+
+// Returns what `column` gets if its value cannot be computed.
+Value GetFallbackValue(const catalog::Column& column) {
+  return column.type.nullable ? Value::Null() : GetZeroValue(column.type);
 }
 
 }  // namespace
@@ -44,8 +50,12 @@ Status RowUpgrader::AddRewrite(const Rewrite& rewrite, catalog::TablePointer def
   rewrites_.back().evaluation.strict = false;
   for (const catalog::ColumnId id : rewrite.task().column_ids()) {
     Assignment assignment{*table.FindColumnById(id)};
-    if (const auto& text = table.columns[assignment.position].generation_expression) {
-      TL_ASSIGN_OR_RETURN(assignment.value, BindStoredExpression(*text, table));
+    if (const catalog::Column& column = table.columns[assignment.position];
+        column.generation_expression) {
+      TL_ASSIGN_OR_RETURN(assignment.value,
+                          binder::BindTransitionalValue(column, [&](const std::string& text) {
+                            return BindStoredExpression(text, table);
+                          }));
     }
     rewrites_.back().assignments.push_back(std::move(assignment));
   }
@@ -61,12 +71,35 @@ StatusOr<Row> RowUpgrader::UpgradeRow(std::string value, const execution::IndexC
   }
   Row row;
   TL_RETURN_IF_ERROR(codec.DecodeValue(value, &row));
+  const Row stored_row = row;
   for (uint32_t position = 0; position < row.size(); ++position) {
     const catalog::Column& column = table.columns[position];
     if (column.is_hidden || IsKeyColumn(table, position)) continue;
     TL_RETURN_IF_ERROR(FitToColumn(column, &row[position]));
   }
+  if (row != stored_row) TL_RETURN_IF_ERROR(ComputeGeneratedValues(table, row));
   return row;
+}
+
+Status RowUpgrader::ComputeGeneratedValues(const catalog::Table& table, Row& row) {
+  if (!generated_columns_.contains(&table)) {
+    std::vector<Assignment> assignments;
+    for (uint32_t position = 0; position < table.columns.size(); ++position) {
+      const catalog::Column& column = table.columns[position];
+      if (!column.IsGenerated() || IsKeyColumn(table, position)) continue;
+      TL_ASSIGN_OR_RETURN(auto value, BindStoredExpression(*column.default_expression, table));
+      assignments.push_back({position, std::move(value)});
+    }
+    generated_columns_[&table] = std::move(assignments);
+  }
+  expression::EvaluationContext evaluation;
+  evaluation.strict = false;
+  for (const auto& [position, value] : generated_columns_[&table]) {
+    const catalog::Column& column = table.columns[position];
+    if (!value->EvaluateForColumn(row, column.type, {column.name}, evaluation, &row[position]).ok())
+      row[position] = GetFallbackValue(column);
+  }
+  return OkStatus();
 }
 
 Status RowUpgrader::RepeatRewrite(BoundRewrite& rewrite, NumberGenerator generate_number,
@@ -77,23 +110,25 @@ Status RowUpgrader::RepeatRewrite(BoundRewrite& rewrite, NumberGenerator generat
   TL_RETURN_IF_ERROR(rewrite.codec.DecodeValue(*value, &row));
   for (const auto& [position, expression] : rewrite.assignments) {
     const catalog::Column& column = rewrite.definition->columns[position];
-    if (expression != nullptr && column.id >= column_count) {
-      if (!expression->Evaluate(row, rewrite.evaluation, &row[position]).ok()) {
-        row[position] = Value::Null();
-      }
-    } else if (expression == nullptr && row[position].is_null()) {
-      TL_ASSIGN_OR_RETURN(row[position], generate_number(column));
-    } else {
-      continue;
-    }
-    const DataType type =
-        expression != nullptr ? expression->type() : DataType::BigInt(/*is_unsigned=*/true);
     const bool converts =
         expression != nullptr && expression->kind() == expression::ExpressionKind::kColumn;
-    const auto assign = converts ? execution::ConvertStoredValue : AssignToColumn;
+    if (expression != nullptr ? column.id < column_count : !row[position].is_null()) continue;
+    Status status;
+    if (converts) {
+      row[position] = row[expression->index()];
+      status = execution::ConvertStoredValue(expression->type(), column.type, {column.name},
+                                             rewrite.evaluation, &row[position]);
+    } else if (expression != nullptr) {
+      status = expression->EvaluateForColumn(row, column.type, {column.name}, rewrite.evaluation,
+                                             &row[position]);
+    } else {
+      TL_ASSIGN_OR_RETURN(row[position], generate_number(column));
+      status = AssignToColumn(DataType::BigInt(/*is_unsigned=*/true), column.type, {column.name},
+                              rewrite.evaluation, &row[position]);
+    }
     // Invalid JSON has no nearest value.
-    if (!assign(type, column.type, {column.name}, rewrite.evaluation, &row[position]).ok()) {
-      row[position] = column.type.nullable ? Value::Null() : GetZeroValue(column.type);
+    if (!status.ok()) {
+      row[position] = GetFallbackValue(column);
     }
     if (converts && column.sequence_id != 0 && ConvertToInteger(row[position]) == 0) {
       TL_ASSIGN_OR_RETURN(row[position], generate_number(column));

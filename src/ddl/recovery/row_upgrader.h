@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,7 @@ class RowUpgrader {
                     const io::Environment& environment);
 
   // Returns the row of `codec`, a primary index, for the value of an entry of that or an earlier
-  // one.
+  // one. The table of `codec` must outlive this object.
   StatusOr<Row> UpgradeRow(std::string value, const execution::IndexCodec& codec,
                            NumberGenerator generate_number);
 
@@ -49,7 +50,12 @@ class RowUpgrader {
   static Status RepeatRewrite(BoundRewrite& rewrite, NumberGenerator generate_number,
                               std::string* value);
 
+  // Computes the generated columns of `row` again, except those that identify it.
+  Status ComputeGeneratedValues(const catalog::Table& table, Row& row);
+
   std::deque<BoundRewrite> rewrites_;
+  std::map<const catalog::Table*, std::vector<Assignment>>
+      generated_columns_;  // Bound on first use.
 };
 
 // Returns whether a value of the primary or shard key of `row` exceeds the type of its column.

@@ -12,6 +12,7 @@
 #include "execution/row_buffer.h"
 #include "execution/statement_body.h"
 #include "execution/write/leaf_write.h"
+#include "execution/write/loaded_fields.h"
 #include "execution/write/parent_order.h"
 #include "execution/write/transitional_columns.h"
 #include "types/row_encoding.h"
@@ -100,6 +101,14 @@ struct RowRange {
   size_t end = 0;
 };
 
+// Computes one column of a new row. See plan::Insert::row_steps.
+struct RowStep {
+  uint32_t column = 0;
+  const expression::Expression* value = nullptr;
+  std::vector<plan::Slot> fields = {};  // The variables of LOAD DATA that `value` reads.
+  bool is_final = true;                 // No later step assigns the column.
+};
+
 // Reads and converts all rows, assigns their sequence values, and then writes them.
 class InsertBody : public StatementBody {
  public:
@@ -117,6 +126,7 @@ class InsertBody : public StatementBody {
         is_generated_column_(node.proposed_row.size()) {
     if (values_ != nullptr && values_->slots != node.proposed_row) values_ = nullptr;
     if (values_ == nullptr) source_ = builder.Build(node.source);
+    PrepareRowSteps(builder);
     is_source_self_contained_ = builder.IsSelfContained();
     builder.CountCall(/*is_repeated=*/true);
     for (const catalog::Column& column : node.target.table->columns) {
@@ -215,6 +225,23 @@ class InsertBody : public StatementBody {
     return node_.target.table->columns[position];
   }
 
+  void PrepareRowSteps(OperatorBuilder& builder) {
+    std::vector<size_t> last_steps(node_.proposed_row.size());  // By position.
+    for (const auto& [column, value] : node_.row_steps) {
+      last_steps[column] = row_steps_.size();
+      RowStep& step = row_steps_.emplace_back(RowStep{column, value.get()});
+      if (value == nullptr) continue;
+      builder.NoteSideEffects(value);
+      for (const plan::Slot slot : CollectSlots(*value)) {
+        if (std::ranges::count(node_.file_variables, slot) > 0) step.fields.push_back(slot);
+      }
+    }
+    for (size_t i = 0; i < row_steps_.size(); ++i)
+      row_steps_[i].is_final = last_steps[row_steps_[i].column] == i;
+    if (values_ != nullptr || !row_steps_.empty()) return;
+    for (uint32_t column = 0; column < last_steps.size(); ++column) row_steps_.push_back({column});
+  }
+
   // A plain INSERT takes one call from the aggregator too, and leaves the leaves less work.
   bool ShouldRunOnLeaf() const {
     if (!CanInsertOnLeaf(table_) || !source_slots_.empty()) return false;
@@ -231,12 +258,12 @@ class InsertBody : public StatementBody {
   Status ReadRows(Frame& frame, TargetWriter& writer, NewRows& rows) const {
     if (!frame.statement()->row_instances.empty()) return ReadRowInstances(frame, writer, rows);
     if (values_ == nullptr) {
-      return source_->Run(frame, [&] { return AddRow(nullptr, frame, writer, rows); });
+      return source_->Run(frame, [&] { return AddRow(std::nullopt, frame, writer, rows); });
     }
     rows.values.reserve(values_->rows.size() * rows.width);
-    for (const std::vector<plan::Expression>& expressions : values_->rows) {
+    for (size_t index = 0; index < values_->rows.size(); ++index) {
       TL_RETURN_IF_ERROR(frame.CountRow());
-      TL_RETURN_IF_ERROR(AddRow(&expressions, frame, writer, rows));
+      TL_RETURN_IF_ERROR(AddRow(index, frame, writer, rows));
     }
     return OkStatus();
   }
@@ -251,30 +278,49 @@ class InsertBody : public StatementBody {
     for (const RowInstance& instance : instances) {
       TL_RETURN_IF_ERROR(frame.CountRow());
       parameters = all_parameters.subspan(instance.parameter_offset);
-      TL_RETURN_IF_ERROR(AddRow(&values_->rows.at(instance.row_index), frame, writer, rows));
+      TL_RETURN_IF_ERROR(AddRow(instance.row_index, frame, writer, rows));
     }
     return OkStatus();
   }
 
-  // The row is in the proposed slots, unless `expressions` is set. Those have their own types.
-  Status AddRow(const std::vector<plan::Expression>* expressions, Frame& frame,
-                TargetWriter& writer, NewRows& rows) const {
-    const uint64_t row_number = frame.statement()->first_row_number + rows.source_row_count++;
-    for (uint32_t i = 0; i < rows.width; ++i) {
-      const uint32_t column = node_.evaluation_order.empty() ? i : node_.evaluation_order[i];
-      const plan::Slot proposed = node_.proposed_row[column];
-      const AssignmentTarget target{GetColumn(column).name, row_number};
-      Value& value = frame[node_.target.row[column]];
-      if (expressions != nullptr) {
-        TL_RETURN_IF_ERROR((*expressions)[column]->EvaluateForColumn(
-            frame.slots(), nullable_types_[column], target, frame.evaluation(), &value));
-      } else {
-        value = frame[proposed];
-        TL_RETURN_IF_ERROR(AssignToColumn(frame.GetType(proposed), nullable_types_[column], target,
-                                          frame.evaluation(), &value));
-      }
-      if (value.is_null()) TL_RETURN_IF_ERROR(AssignNull(column, target, frame, &value));
+  // Stores the converted value of `step` in the target's slot.
+  Status RunStep(const RowStep& step, uint64_t row_number, Frame& frame) const {
+    const AssignmentTarget target{GetColumn(step.column).name, row_number};
+    const DataType& type = nullable_types_[step.column];
+    Value& value = frame[node_.target.row[step.column]];
+    if (step.value == nullptr) {
+      const plan::Slot proposed = node_.proposed_row[step.column];
+      value = frame[proposed];
+      const auto assign = node_.converts_stored_values ? ConvertStoredValue : AssignToColumn;
+      TL_RETURN_IF_ERROR(assign(frame.GetType(proposed), type, target, frame.evaluation(), &value));
+    } else if (step.fields.empty()) {
+      TL_RETURN_IF_ERROR(
+          step.value->EvaluateForColumn(frame.slots(), type, target, frame.evaluation(), &value));
+    } else {
+      TL_RETURN_IF_ERROR(
+          EvaluateLoadedValue(*step.value, step.fields, type, target, frame, &value));
     }
+    return value.is_null() && step.is_final ? AssignNull(step.column, target, frame, &value)
+                                            : OkStatus();
+  }
+
+  Status EvaluateValuesRow(size_t index, uint64_t row_number, Frame& frame) const {
+    const std::vector<plan::Expression>& expressions = values_->rows.at(index);
+    const bool has_order =
+        index < node_.evaluation_orders.size() && !node_.evaluation_orders[index].empty();
+    for (uint32_t i = 0; i < expressions.size(); ++i) {
+      const uint32_t column = has_order ? node_.evaluation_orders[index][i] : i;
+      TL_RETURN_IF_ERROR(RunStep({column, expressions[column].get()}, row_number, frame));
+    }
+    return OkStatus();
+  }
+
+  // Adds the row `values_index` of VALUES, or else the current row of the source.
+  Status AddRow(std::optional<size_t> values_index, Frame& frame, TargetWriter& writer,
+                NewRows& rows) const {
+    const uint64_t row_number = frame.statement()->first_row_number + rows.source_row_count++;
+    if (values_index) TL_RETURN_IF_ERROR(EvaluateValuesRow(*values_index, row_number, frame));
+    for (const RowStep& step : row_steps_) TL_RETURN_IF_ERROR(RunStep(step, row_number, frame));
     if (!node_.generated_values.empty())
       TL_RETURN_IF_ERROR(writer.Assign(node_.generated_values, row_number));
     for (const plan::Insert::RowVariable& variable : node_.row_variables)
@@ -284,7 +330,7 @@ class InsertBody : public StatementBody {
       TL_ASSIGN_OR_RETURN(const bool is_valid, writer.CompleteRow(row_number));
       if (!is_valid) return OkStatus();
     }
-    if (expressions != nullptr) return AddToBatch(row_number, frame, rows);
+    if (values_index) return AddToBatch(row_number, frame, rows);
     if (rows.backlog == nullptr && IsBatchFull(rows, frame) &&
         frame.statement()->bulk_writer == nullptr && !ReordersRows(frame)) {
       rows.backlog = std::make_unique<NewRows::Backlog>(frame, node_.target.row, row_number);
@@ -372,9 +418,9 @@ class InsertBody : public StatementBody {
     return AssignToColumn(DataType::Null(), column.type, target, frame.evaluation(), value);
   }
 
-  static bool NeedsSequenceValue(const Value& value, Frame& frame) {
-    return value.is_null() ||
-           (!frame.statement()->no_auto_value_on_zero && ConvertToInteger(value) == 0);
+  bool NeedsSequenceValue(const Value& value, Frame& frame) const {
+    return value.is_null() || (!node_.keeps_zero_ids && !frame.statement()->no_auto_value_on_zero &&
+                               ConvertToInteger(value) == 0);
   }
 
   // Returns the first of the sequence values for `run`, which are `step` apart. If the run goes on
@@ -632,6 +678,7 @@ class InsertBody : public StatementBody {
   // One of these two is set. `node_` owns the values.
   const plan::Values* values_;
   OperatorPointer source_;
+  std::vector<RowStep> row_steps_;  // Empty for VALUES.
   bool is_source_self_contained_ = false;
   std::vector<bool> is_generated_column_;
   plan::Slots source_slots_;  // Those that the assignments read.

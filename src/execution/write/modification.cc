@@ -30,9 +30,8 @@ StatusOr<std::vector<Row>> LoadRows(RowBuffer& source_rows, size_t begin, size_t
 bool StartsCascade(const plan::WriteTarget& target, const WritableTable& table) {
   return std::ranges::any_of(table.children, [&](const ChildLink& link) {
     return IsCascading(link.key->on_update) &&
-           std::ranges::any_of(target.assignments, [&](const plan::Assignment& assignment) {
-             return std::ranges::count(link.parent_columns, assignment.column) > 0;
-           });
+           std::ranges::any_of(link.parent_columns,
+                               [&](uint32_t position) { return target.AssignsColumn(position); });
   });
 }
 
@@ -75,6 +74,14 @@ Modification::Modification(plan::Modify node, std::vector<const WritableTable*> 
     if (node_.is_delete || std::ranges::count(tables_, tables_[i]) == 1) continue;
     // As in MySQL, all aliases compute from the old rows, and the last one's values win.
     repeats_table_ = assigns_before_writes_ = node_.targets[i].reads_old_values = true;
+  }
+  if (std::ranges::any_of(node_.targets, &plan::WriteTarget::reads_first_target)) {
+    // The other targets also read the new values of the first one's generated columns.
+    plan::WriteTarget& first = node_.targets.front();
+    std::ranges::copy_if(first.automatic_assignments, std::back_inserter(first.assignments),
+                         [&](const plan::Assignment& assignment) {
+                           return first.table->columns[assignment.column].IsGenerated();
+                         });
   }
   if (assigns_before_writes_) {
     for (plan::WriteTarget& target : node_.targets) {

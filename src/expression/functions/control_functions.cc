@@ -289,8 +289,10 @@ Value AssignToSampleColumn(const Invocation& call) {
   Value value = call.arguments[0];
   const bool was_strict = call.context.strict;
   call.context.strict = was_strict || call.GetInt(3) != 0;
-  Status status =
-      AssignToColumn(call.GetType(0), call.node.type(), {call.GetString(2)}, call.context, &value);
+  // As in Expression::EvaluateForColumn().
+  const bool is_decimal = value.kind() == ValueKind::kDecimal && call.node.type().IsString();
+  Status status = AssignToColumn(is_decimal ? GetLiteralType(value) : call.GetType(0),
+                                 call.node.type(), {call.GetString(2)}, call.context, &value);
   call.context.strict = was_strict;
   return status.ok() ? value : call.Fail(std::move(status));
 }

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "binder/transitional_value.h"
 #include "logical/slots.h"
 #include "planner/planner.h"
 #include "sql/parser.h"
@@ -28,9 +29,9 @@ StatusOr<plan::WriteTarget> BindChangeRules(const catalog::TablePointer& table) 
       changed_slots.insert(position);
       target.automatic_assignments.push_back({position, std::move(value)});
     }
-    const std::optional<std::string>& text = table->columns[position].generation_expression;
-    if (!text) continue;
-    TL_ASSIGN_OR_RETURN(plan::Expression value, bind(*text));
+    if (!table->columns[position].generation_expression) continue;
+    TL_ASSIGN_OR_RETURN(plan::Expression value,
+                        binder::BindTransitionalValue(table->columns[position], bind));
     target.generated_columns.push_back({position, std::move(value)});
   }
   for (const catalog::CheckConstraint& check : table->checks) {

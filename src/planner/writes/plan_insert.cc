@@ -1,7 +1,9 @@
 // Plans INSERT, REPLACE and LOAD DATA.
 
 #include <algorithm>
+#include <map>
 #include <ranges>
+#include <set>
 
 #include "base/errors.h"
 #include "binder/quotient_digits.h"
@@ -119,40 +121,78 @@ bool IsAssignedToLatin1(std::string_view variable_name, const sql::LoadDataState
   });
 }
 
-// Returns `value` as `column` stores it, or null if that is nested too deeply.
-Expression MakeStoredValue(const Expression& value, const catalog::Column& column) {
-  using expression::MakeConstant;
-  return expression::MakeCall(
-             FunctionId::kAssignToColumn,
-             {value, MakeConstant(Value::Null(), column.type),
-              MakeConstant(Value::String(column.name)), MakeConstant(Value::Int(0))})
-      .value_or(nullptr);
+// Checks that each of `steps` reads only the columns of `source` that earlier steps assign.
+// Until the row is complete, its NOT NULL columns can be NULL.
+Status ResolveRowReads(const Source& source, const SlotTable& slots,
+                       std::vector<plan::Assignment>& steps) {
+  std::vector<bool> is_assigned(source.table->columns.size());
+  bool is_supported = true;
+  const auto resolve_read = [&](const Expression& node) {
+    if (!IsColumn(node) || !source.slots.contains(node->index())) return Expression();
+    is_supported &= is_assigned[node->index() - source.first_slot];
+    return expression::MakeColumn(node->index(), node->type().WithNullable(true),
+                                  slots.GetName(node->index()));
+  };
+  for (plan::Assignment& step : steps) {
+    if (ReadsAny(step.value, source.slots)) {
+      is_supported &= !step.value->HasAny(expression::kUsesSubqueries);
+      TL_ASSIGN_OR_RETURN(step.value, expression::Rewrite(step.value, resolve_read));
+    }
+    is_assigned[step.column] = true;
+  }
+  if (is_supported) return OkStatus();
+  return MakeUnsupportedError(
+      "an inserted value that reads a later or omitted column, or a column and a subquery");
 }
 
-// Replaces the references in `value` to columns of the table `source` by their `values`.
-StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& source,
-                                       const ExpressionList& values, LogicalStatement& state) {
-  if (!ReadsAny(value, source.slots)) return value;
-  bool is_supported = !value->HasAny(expression::kUsesSubqueries);
-  TL_ASSIGN_OR_RETURN(
-      Expression result, expression::Rewrite(value, [&](const Expression& node) {
-        if (!IsColumn(node) || !source.slots.contains(node->index())) {
-          return Expression();
-        }
-        const Expression& given = values[node->index() - source.first_slot];
-        is_supported &=
-            given && !given->HasAny(expression::kVolatile) && !ReadsAny(given, source.slots);
-        const Expression stored =
-            is_supported
-                ? MakeStoredValue(given, source.table->columns[node->index() - source.first_slot])
-                : nullptr;
-        is_supported = stored != nullptr;
-        return is_supported ? stored : node;
-      }));
-  TL_RETURN_IF_ERROR(state.ChargeCopy(result));
-  if (is_supported) return result;
-  return MakeUnsupportedError(
-      "an inserted value that depends on a later, omitted or nondeterministic column");
+// Returns the columns of `steps`, or none if their values do not depend on the order.
+std::vector<uint32_t> GetEvaluationOrder(const std::vector<plan::Assignment>& steps) {
+  std::vector<uint32_t> order;
+  const auto depends_on_order = [](const plan::Assignment& step) {
+    return step.value->HasAny(expression::kUsesColumns | expression::kNeedsSession |
+                              expression::kUsesSubqueries);
+  };
+  if (std::ranges::is_sorted(steps, {}, &plan::Assignment::column) ||
+      std::ranges::none_of(steps, depends_on_order)) {
+    return order;
+  }
+  for (const plan::Assignment& step : steps) order.push_back(step.column);
+  return order;
+}
+
+// Moves the values that the source of the rows supplies from `steps` to the result, by position:
+// the first `source_count`, and constants. Clears `steps` if no other value remains.
+ExpressionList TakeSourceValues(std::vector<plan::Assignment>& steps, size_t source_count,
+                                size_t column_count) {
+  ExpressionList values(column_count);
+  for (size_t i = 0; i < steps.size(); ++i) {
+    auto& [column, value] = steps[i];
+    if (values[column] == nullptr &&
+        (i < source_count || value->kind() == ExpressionKind::kConstant)) {
+      values[column] = std::exchange(value, nullptr);
+    }
+  }
+  if (std::ranges::all_of(steps, [](const auto& step) { return step.value == nullptr; }))
+    steps.clear();
+  return values;
+}
+
+// Drops the steps whose result a later step replaces before any step reads it. Returns how many of
+// the first `source_count` steps remain.
+size_t RemoveUnreadSteps(const Source& source, std::vector<plan::Assignment>& steps,
+                         size_t source_count) {
+  SlotSet replaced_slots;
+  for (size_t i = steps.size(); i-- > 0;) {
+    const Slot slot = source.first_slot + steps[i].column;
+    if (replaced_slots.contains(slot) && !steps[i].value->HasAny(expression::kVolatile)) {
+      steps.erase(steps.begin() + static_cast<ptrdiff_t>(i));
+      source_count -= i < source_count;
+      continue;
+    }
+    replaced_slots.insert(slot);
+    for (const Slot read_slot : GetSlots(steps[i].value)) replaced_slots.erase(read_slot);
+  }
+  return source_count;
 }
 
 // As in MySQL, a subquery of an upsert sees the statement's earlier rows, but a derived table keeps
@@ -162,7 +202,7 @@ TargetRead PlanTargetReads(std::span<const binder::FromBinder::TableRead> reads,
                            bool has_one_row, bool is_read_in_advance) {
   const catalog::Table& table = *target.table;
   const auto is_assigned = [&](const catalog::IndexColumn& column) {
-    return std::ranges::count(target.assignments, column.position, &plan::Assignment::column) > 0;
+    return target.AssignsColumn(column.position);
   };
   // A foreign key action needs the earlier writes on the leaves.
   const bool sends_writes =
@@ -214,43 +254,43 @@ StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
   return target;
 }
 
-Status StatementPlanner::CompleteRow(InsertTarget& target, ExpressionList& values) {
+Status StatementPlanner::CompleteRow(InsertTarget& target, std::vector<plan::Assignment>& steps,
+                                     const std::set<uint32_t>& default_columns) {
   const catalog::Table& table = *target.source->table;
-  for (uint32_t position = 0; position < values.size(); ++position) {
-    if (values[position] != nullptr) TL_RETURN_IF_ERROR(binder::CheckAssignable(table, position));
+  std::vector<bool> is_assigned(table.columns.size());
+  for (const plan::Assignment& step : steps) {
+    TL_RETURN_IF_ERROR(binder::CheckAssignable(table, step.column));
+    is_assigned[step.column] = !default_columns.contains(step.column);
   }
   // An expression default can read a later column that has a literal default.
   for (const bool is_expression : {false, true}) {
-    for (uint32_t position = 0; position < values.size(); ++position) {
-      if (values[position] != nullptr ||
-          table.columns[position].HasExpressionDefault() != is_expression) {
+    for (uint32_t position = 0; position < table.columns.size(); ++position) {
+      if (is_assigned[position] || table.columns[position].HasExpressionDefault() != is_expression)
         continue;
-      }
       Expression& default_value = target.defaults[position];
       if (default_value == nullptr) {
         TL_ASSIGN_OR_RETURN(default_value,
                             binder_.expressions().BindDefault(table.columns[position], target.row));
       }
-      TL_ASSIGN_OR_RETURN(values[position],
-                          SubstituteColumns(default_value, *target.source, values, logical_));
+      steps.push_back({position, default_value});
     }
   }
-  return OkStatus();
+  return ResolveRowReads(*target.source, logical_.slots, steps);
 }
 
-StatusOr<ExpressionList> StatementPlanner::BindValueRow(const sql::ExpressionList& nodes,
-                                                        InsertTarget& target) {
-  ExpressionList values(target.defaults.size());
+StatusOr<std::vector<plan::Assignment>> StatementPlanner::BindValueRow(
+    const sql::ExpressionList& nodes, InsertTarget& target) {
+  std::vector<plan::Assignment> steps;
+  steps.reserve(target.defaults.size());
   for (size_t i = 0; i < nodes.size(); ++i) {
     if (IsDefault(*nodes[i])) continue;
     const DataType& type = target.source->table->columns[target.columns[i]].type;
-    TL_ASSIGN_OR_RETURN(const Expression value,
+    TL_ASSIGN_OR_RETURN(Expression value,
                         binder_.expressions().BindColumnValue(*nodes[i], type, target.row));
-    TL_ASSIGN_OR_RETURN(values[target.columns[i]],
-                        SubstituteColumns(value, *target.source, values, logical_));
+    steps.push_back({target.columns[i], std::move(value)});
   }
-  TL_RETURN_IF_ERROR(CompleteRow(target, values));
-  return values;
+  TL_RETURN_IF_ERROR(CompleteRow(target, steps));
+  return steps;
 }
 
 Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
@@ -318,6 +358,7 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     for (binder::FromBinder::TableRead& read : reads)
       read.is_in_derived_table &= std::ranges::count(repeated, read.source.get()) == 0;
   }
+  TL_RETURN_IF_ERROR(writes_.BindAutomaticAssignments(source, insert.target));
   insert.target_read =
       PlanTargetReads(reads, insert.target, *context_.catalog,
                       query == nullptr && statement.rows.size() == 1, is_read_in_advance);
@@ -331,7 +372,7 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
       binder_.state().RecordTableUse({table.database, table.name}, TableOperation::kSelect);
     }
   }
-  return writes_.BindAutomaticAssignments(source, insert.target);
+  return OkStatus();
 }
 
 StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target,
@@ -339,9 +380,12 @@ StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target
                                                       bool is_ignore) {
   auto& insert = result_.statement.body.emplace<plan::Insert>();
   insert.is_ignore = is_ignore;
+  insert.converts_stored_values = context_.converts_stored_values;
+  insert.keeps_zero_ids = context_.keeps_zero_ids;
   if (is_replace) insert.on_duplicate = plan::Insert::OnDuplicate::kReplace;
   for (const catalog::Column& column : target.source->table->columns) {
-    const DataType& type = values ? (*values)[insert.proposed_row.size()]->type() : column.type;
+    const Expression value = values ? (*values)[insert.proposed_row.size()] : nullptr;
+    const DataType& type = value ? value->type() : column.type;
     insert.proposed_row.push_back(logical_.slots.Add(type, "new." + column.name));
   }
   TL_RETURN_IF_ERROR(writes_.BindRowRules(*target.source, insert.target));
@@ -350,15 +394,16 @@ StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target
   return &insert;
 }
 
-Status StatementPlanner::FinishInsert(JoinGroup rows, const ExpressionList& values,
-                                      plan::Insert& insert) {
-  LogicalQuery query{.from = std::move(rows)};
+Status StatementPlanner::FinishInsert(JoinGroup rows, std::vector<Output> outputs,
+                                      const ExpressionList& values, plan::Insert& insert) {
+  LogicalQuery query{.from = std::move(rows), .outputs = std::move(outputs)};
   for (size_t i = 0; i < values.size(); ++i) {
-    query.outputs.push_back({values[i], insert.proposed_row[i], {}});
+    if (values[i] != nullptr) query.outputs.push_back({values[i], insert.proposed_row[i], {}});
   }
+  SlotSet required;
+  for (const Output& output : query.outputs) required.insert(output.slot);
   TL_ASSIGN_OR_RETURN(insert.source, planner_.PlanRoot(query));
-  return Finish(query, &insert.source, {insert.proposed_row.begin(), insert.proposed_row.end()},
-                {&insert.target, 1});
+  return Finish(query, &insert.source, std::move(required), {&insert.target, 1});
 }
 
 Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
@@ -374,22 +419,26 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   binder::KeepQuotientDigits(*query, /*is_stored=*/true, logical_.slots);
   const bool needs_order = query->order.empty() && target.source->table->ReferencesItself();
   if (needs_order) OrderByScannedIndex(logical_.slots, *query);
-  ExpressionList values(target.defaults.size());
+  std::vector<plan::Assignment> steps;
   for (size_t i = 0; i < target.columns.size(); ++i) {
     const Output& output = query->outputs[i];
-    values[target.columns[i]] = expression::MakeColumn(output.slot, output.column.type,
-                                                       logical_.slots.GetName(output.slot));
+    steps.push_back(
+        {target.columns[i], expression::MakeColumn(output.slot, output.column.type,
+                                                   logical_.slots.GetName(output.slot))});
     // HAVING makes the assignments run before the sort, so each row repeats them for the upsert.
     if (output.value->IsCall(FunctionId::kSetUserVariable) && query->having &&
         !query->order.empty() && !statement.on_duplicate_key_update.empty()) {
-      Expression& value = values[target.columns[i]];
+      Expression& value = steps.back().value;
       TL_ASSIGN_OR_RETURN(value, expression::MakeCall(FunctionId::kSetUserVariable,
                                                       {output.value->arguments()[0], value}));
     }
   }
-  TL_RETURN_IF_ERROR(CompleteRow(target, values));
+  TL_RETURN_IF_ERROR(CompleteRow(target, steps));
+  const ExpressionList values =
+      TakeSourceValues(steps, target.columns.size(), target.defaults.size());
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,
                       StartInsert(target, &values, statement.is_replace, statement.is_ignore));
+  insert->row_steps = std::move(steps);
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, query.get(), *insert));
   }
@@ -400,7 +449,7 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
                                  !(insert->is_ignore && HasDefinedOrder(*query));
   if (context_.reads_summaries_from_snapshot && IsSummary(*query))
     logical_.default_lock = GetDefaultLock(*statement.query, /*locks_all_reads=*/false);
-  return FinishInsert({.sources = {MakeDerivedSource(query)}}, values, *insert);
+  return FinishInsert({.sources = {MakeDerivedSource(query)}}, {}, values, *insert);
 }
 
 Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
@@ -412,21 +461,19 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
 
   const bool has_no_values = statement.columns.empty() && statement.rows[0].empty();
   plan::Values values;
+  std::vector<std::vector<uint32_t>> evaluation_orders;
   for (const sql::ExpressionList& nodes : statement.rows) {
     if (nodes.size() != (has_no_values ? 0 : target.columns.size())) {
       return MakeValueCountError(values.rows.size() + 1);
     }
-    TL_ASSIGN_OR_RETURN(values.rows.emplace_back(), BindValueRow(nodes, target));
+    TL_ASSIGN_OR_RETURN(std::vector<plan::Assignment> steps, BindValueRow(nodes, target));
+    evaluation_orders.push_back(GetEvaluationOrder(steps));
+    ExpressionList& row = values.rows.emplace_back(steps.size());
+    for (plan::Assignment& step : steps) row[step.column] = std::move(step.value);
   }
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,
                       StartInsert(target, nullptr, statement.is_replace, statement.is_ignore));
-  if (logical_.assigns_variables) {
-    insert->evaluation_order = target.columns;
-    for (uint32_t position = 0; position < target.defaults.size(); ++position) {
-      if (std::ranges::count(target.columns, position) == 0)
-        insert->evaluation_order.push_back(position);
-    }
-  }
+  insert->evaluation_orders = std::move(evaluation_orders);
   const bool rows_read_target = !writes_.CheckSubqueryTables(*target.source->table).ok();
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, nullptr, *insert));
@@ -473,32 +520,71 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
     }
   }
   binder::BoundFrom fields = binder_.tables().BindTable(file, "file", Source::Kind::kVirtual);
-  ExpressionList values(table.columns.size());
+  std::vector<plan::Assignment> steps;
+  std::map<std::string, Expression> variables;
   auto position = target.columns.begin();
   for (size_t i = 0; i < file->columns.size(); ++i) {
     const Expression& field = fields.columns.qualified[i].value;
     if (load.fields.empty() || load.fields[i]->kind == sql::Expression::Kind::kColumn) {
       // As in MySQL, the field of a generated column is skipped.
-      if (!table.columns[*position].IsGenerated()) values[*position] = field;
+      if (!table.columns[*position].IsGenerated()) steps.push_back({*position, field});
       ++position;
     } else {
+      variables[load.fields[i]->name] = field;
       binder_.variables().SubstituteUserVariable(load.fields[i]->name, field);
     }
   }
+  size_t field_count = steps.size();
+  std::set<uint32_t> default_columns;
   for (const sql::Assignment& assignment : load.assignments) {
     TL_ASSIGN_OR_RETURN(const uint32_t column, FindTargetColumn(table, assignment.column->name));
     if (IsDefault(*assignment.value)) {
-      values[column] = nullptr;
+      default_columns.insert(column);
       continue;
     }
-    TL_ASSIGN_OR_RETURN(const Expression value,
+    TL_ASSIGN_OR_RETURN(Expression value,
                         binder_.expressions().BindExpression(*assignment.value, target.row));
-    TL_ASSIGN_OR_RETURN(values[column], SubstituteColumns(value, *target.source, values, logical_));
+    // A default follows all assignments, unless one of them reads it.
+    for (const Slot slot : Intersect(GetSlots(value), target.source->slots)) {
+      const uint32_t input = slot - target.source->first_slot;
+      if (default_columns.erase(input) == 0) continue;
+      TL_ASSIGN_OR_RETURN(Expression default_value,
+                          binder_.expressions().BindDefault(table.columns[input], target.row));
+      steps.push_back({input, std::move(default_value)});
+    }
+    default_columns.erase(column);
+    steps.push_back({column, std::move(value)});
   }
-  TL_RETURN_IF_ERROR(CompleteRow(target, values));
+  TL_RETURN_IF_ERROR(CompleteRow(target, steps, default_columns));
+  field_count = RemoveUnreadSteps(*target.source, steps, field_count);
+
+  std::vector<Output> outputs;
+  const auto add_output = [&](Expression value) {
+    const Slot slot = logical_.slots.Add(value->type(), "new.value");
+    outputs.push_back({std::move(value), slot, {}});
+    return logical_.slots.MakeReference(slot);
+  };
+  // A variable that SET assigns starts each row with the value of its field.
+  for (const auto& [name, field] : variables) {
+    if (!binder_.variables().assigned_variables().contains(name)) continue;
+    TL_ASSIGN_OR_RETURN(
+        Expression assignment,
+        expression::MakeCall(FunctionId::kSetUserVariable,
+                             {expression::MakeConstant(Value::String(name)), field}));
+    add_output(std::move(assignment));
+  }
+  // The source can run a subquery for many rows at once.
+  for (auto& [column, value] : steps) {
+    if (logical_.assigns_variables || !value->HasAny(expression::kUsesSubqueries)) continue;
+    const Expression widened = binder::WidenQuotient(value, /*is_stored=*/true);
+    value = add_output(widened ? widened : value);
+  }
+  const ExpressionList values = TakeSourceValues(steps, field_count, table.columns.size());
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,
                       StartInsert(target, &values, load.is_replace, load.is_ignore));
-  return FinishInsert(std::move(fields.group), values, *insert);
+  insert->row_steps = std::move(steps);
+  for (const auto& [name, field] : variables) insert->file_variables.push_back(field->index());
+  return FinishInsert(std::move(fields.group), std::move(outputs), values, *insert);
 }
 
 }  // namespace twinleaf::planner

@@ -27,9 +27,7 @@ std::vector<plan::SortKey> ChooseWriteOrder(const JoinGroup& from,
   });
   if (source == from.sources.end()) return {};
   const catalog::Table& table = *target.table;
-  const auto is_assigned = [&](uint32_t position) {
-    return std::ranges::count(target.assignments, position, &plan::Assignment::column) > 0;
-  };
+  const auto is_assigned = [&](uint32_t position) { return target.AssignsColumn(position); };
   const ExpressionList conjuncts =
       optimizer::FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), (*source)->slots));
   const auto is_searched = [&](uint32_t index) {
@@ -228,6 +226,10 @@ void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from, b
     SlotSet assigned_slots;
     for (const plan::Assignment& assignment : targets[first].assignments)
       assigned_slots.insert(targets[first].row[assignment.column]);
+    for (const plan::Assignment& assignment : targets[first].automatic_assignments) {
+      if (source.table->columns[assignment.column].IsGenerated())
+        assigned_slots.insert(targets[first].row[assignment.column]);
+    }
     const auto reads_new_row = [&](const plan::WriteTarget& target) {
       return target.row[0] != source.first_slot &&
              (has_right_join || target.row[0] > source.first_slot) &&
@@ -320,7 +322,6 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
         update.tables->kind == sql::TableReference::Kind::kJoin &&
         ReadsAssignedColumn(modify.targets[i]) &&
         (!IsUpdatedDuringJoin(*sources[i], query.from) || starts_with_derived_row());
-    TL_RETURN_IF_ERROR(writes_.BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
   if (sources.size() > 1 && !starts_with_derived_row())
     ShareFirstTarget(sources, query.from, HasRightJoin(*update.tables), early_reads,

@@ -77,6 +77,31 @@ TEST(DelimitedReaderTest, ReadsPlainLinesAsTheGeneralParserDoes) {
   }
 }
 
+TEST(DelimitedReaderTest, IgnoresLinesRatherThanRecords) {
+  const std::string file = "\"Price\nlist\",\nid,name\n1,a\n";
+  EXPECT_THAT(ReadFile(file, MakeCsvFormat(1)), HasSubstr("add IGNORE 3 LINES"));
+  EXPECT_EQ(ReadFile(file, MakeCsvFormat(3)), "[1][a];");
+  EXPECT_EQ(ReadFile("id,\"full\nname\"\n1,a\n", MakeCsvFormat(1)), "[1][a];");
+  EXPECT_THAT(ReadFile("\"Title\n1,a\n2,\"b\"\n3,c\n", MakeCsvFormat(1)),
+              HasSubstr("line 1: a field has no closing"));
+
+  // Only the terminator ends a line.
+  sql::LoadDataStatement format = MakeCsvFormat(1);
+  format.line_terminator = "\r\n";
+  const std::string crlf_file = "\"Price\nlist\",\r\nid,name\r\n1,a\r\n";
+  EXPECT_THAT(ReadFile(crlf_file, format), HasSubstr("add IGNORE 2 LINES"));
+  format.ignored_line_count = 2;
+  EXPECT_EQ(ReadFile(crlf_file, format), "[1][a];");
+}
+
+TEST(DelimitedReaderTest, DropsOnlyTheBackslashOfAnEscapeSequence) {
+  for (const char* file : {"1,D:\\Übersicht\n", "1,a\\_b\n", "1,\"v1\\.2\"\n", "1,a\\ b\n"}) {
+    EXPECT_THAT(ReadFile(file, MakeCsvFormat()), HasSubstr("add ESCAPED BY ''")) << file;
+  }
+  EXPECT_EQ(ReadFile("1,a\\,\\\"\\'\\\\\\\n\n", MakeCsvFormat()), "[1][a,\"'\\\n];");
+  EXPECT_EQ(ReadFile("\"a\\_b\"\n1,a\n", MakeCsvFormat(1)), "[1][a];");
+}
+
 TEST(DelimitedReaderTest, NamesTheLineAndTheCause) {
   const sql::LoadDataStatement csv = MakeCsvFormat();
   EXPECT_THAT(ReadFile("1,\"a\nb\"\n2\n", csv), HasSubstr("Line 3 has 1 fields, expected 2"));

@@ -859,6 +859,21 @@ TEST_F(ForcedRecoveryTest, ValueWhoseCorrectionIsLostFitsItsColumn) {
   EXPECT_EQ(Query("SELECT DISTINCT a, b, c, d FROM t ORDER BY a"), "0,127,too,0;1,1,new,1");
 }
 
+TEST_F(ForcedRecoveryTest, GeneratedValuesFollowAnInputThatIsFittedToItsColumn) {
+  Execute(
+      "CREATE TABLE t (id INT PRIMARY KEY, a INT, c VARCHAR(9), total INT AS (a + 10), KEY "
+      "((UPPER(c))))");
+  Execute("INSERT INTO t (id, c) SELECT n, 'too long' FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET a = 1, c = 'new'");
+  Execute("ALTER TABLE t ADD third DECIMAL(9, 6) AS ((a + 1) / 3)");
+  Execute("ALTER TABLE t MODIFY a INT NOT NULL, MODIFY c VARCHAR(3)");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT DISTINCT a, total, third FROM t ORDER BY a"),
+            "0,10,0.333333;1,11,0.666667");
+  EXPECT_EQ(Query("SELECT DISTINCT a FROM t WHERE UPPER(c) = 'TOO'"), "0");
+}
+
 TEST_F(ForcedRecoveryTest, TableWithRepeatedUniqueValuesRefusesWritesUntilTheKeyIsDropped) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT, UNIQUE KEY by_code (code))");
   Execute("INSERT INTO t SELECT n, n FROM numbers");

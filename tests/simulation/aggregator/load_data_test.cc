@@ -76,6 +76,40 @@ TEST_F(LoadDataTest, RefusesADateWithoutALeadingFourDigitYear) {
   }
 }
 
+TEST_F(LoadDataTest, ChecksADateThatPassesThroughAVariable) {
+  for (const char* value : {"@a", "NULLIF(@a, '')", "IF(@a = '', NULL, TRIM(@a))"}) {
+    EXPECT_THAT(
+        LoadValue("DATE", fmt::format("(@a) SET value = {}", value), "2026-03-04\n 04/03/26\n"),
+        HasSubstr("at line 2; it must start with a four-digit year"));
+  }
+  EXPECT_EQ(
+      LoadValue("DATE", "(@a) SET value = STR_TO_DATE(@a, '%d/%m/%y')", "04/03/26\n", "value"),
+      "2026-03-04");
+  EXPECT_EQ(LoadValue("DATE", "(@a) SET value = NULLIF(@a, '0/0/0')", "0/0/0\n"), "null");
+}
+
+TEST_F(LoadDataTest, RefusesInvalidTextThatAFunctionWouldReplace) {
+  EXPECT_THAT(LoadValue("TEXT", "(@a) SET value = REGEXP_REPLACE(@a, ' +', ' ')", "x\n\xe9\n"),
+              HasSubstr("column 'value' at line 2"));
+  EXPECT_THAT(LoadValue("JSON", "(@a) SET value = JSON_OBJECT('name', @a)", "x\n\xe9\n"),
+              HasSubstr("column 'value' at line 2"));
+  EXPECT_EQ(LoadValue("TEXT", "(@a) SET value = TRIM(@a)", "\xef\xbf\xbd\n"), "EFBFBD");
+  EXPECT_EQ(LoadValue("TEXT", "(@a) SET value = HEX(@a)", "\xe9\n", "value"), "E9");
+}
+
+TEST_F(LoadDataTest, RunsAssignmentsFromLeftToRight) {
+  const auto load_row = [&](std::string_view clauses) {
+    return LoadValue("DECIMAL(12, 8) DEFAULT 7", clauses, "2\n", "id, value");
+  };
+  EXPECT_EQ(load_row("(@a) SET value = (@b := @a + 1), id = @b * 2"), "6,3.00000000");
+  EXPECT_EQ(load_row("(@a) SET id = (@a := CONCAT(@a, '0')), value = @a"), "20,20.00000000");
+  EXPECT_EQ(load_row("(@a) SET id = IF(@a = 1, @a := 'x', 'y'), value = @a"), "y,2.00000000");
+  EXPECT_EQ(load_row("(value) SET value = value / 3, id = LEFT(value, 8)"), "0.666666,0.66666667");
+  EXPECT_EQ(load_row("(value) SET value = DEFAULT, id = FLOOR(value)"), "7,7.00000000");
+  EXPECT_EQ(LoadValue("INT NOT NULL", "(value) SET value = IFNULL(value, 5)", "\\N\n"), "5");
+  EXPECT_EQ(LoadValue("INT", "(value) SET value = 5", "text\n"), "5");
+}
+
 TEST_F(LoadDataTest, RecognizesQuotedHeadersAndThoseOfVariables) {
   EXPECT_THAT(
       LoadValue("TEXT", "FIELDS TERMINATED BY ',' IGNORE 1 LINES", "\"value\",\"id\"\na,1\n"),
@@ -143,6 +177,23 @@ TEST_F(LoadDataTest, ASubqueryReadsNoEarlierBatch) {
                                 modifier, source)),
               fmt::format("OK {}", line_count));
     EXPECT_EQ(Query("SELECT DISTINCT name FROM items"), "1") << source;
+  }
+}
+
+TEST_F(LoadDataTest, ASubqueryReadsTheTemporaryTableThatHidesAnother) {
+  for (const char* text :
+       {"CREATE TABLE rates (rate INT)", "INSERT INTO rates VALUES (1)",
+        "CREATE TEMPORARY TABLE rates (rate INT)", "INSERT INTO rates VALUES (2)"}) {
+    ASSERT_THAT(Query(text), testing::StartsWith("OK"));
+  }
+  for (const char* modifier : {"", "IGNORE"}) {
+    ASSERT_EQ(Query("TRUNCATE items"), "OK");
+    client_->SetLocalFile(MakeLongLines(17));
+    EXPECT_EQ(Query(fmt::format("LOAD DATA LOCAL INFILE 'file' {} INTO TABLE items (id) "
+                                "SET name = (SELECT rate FROM rates)",
+                                modifier)),
+              "OK 17");
+    EXPECT_EQ(Query("SELECT DISTINCT name FROM items"), "2") << modifier;
   }
 }
 
