@@ -10,7 +10,7 @@ namespace {
 // Measured; see journal/bugs/fixed/limits/connection-memory.md.
 constexpr size_t kConnectionSize = size_t{3} << 10;
 constexpr size_t kTlsStateSize = size_t{20} << 10;
-constexpr size_t kCommandSize = size_t{12} << 10;
+constexpr size_t kCommandSize = size_t{14} << 10;
 constexpr size_t kMinShare = size_t{4} << 20;
 constexpr size_t kMaxReserveCount = 128;
 
