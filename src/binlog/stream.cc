@@ -12,6 +12,13 @@
 #include "topology/change_log_state.h"
 
 namespace twinleaf::binlog {
+namespace {
+
+// The parts of a UUID before the stream's index.
+constexpr size_t kLogIdSize = 8;
+constexpr size_t kClusterIdSize = 7;
+
+}  // namespace
 
 StatusOr<Stream> Stream::Find(const topology::ClusterMap& map, uint32_t index) {
   Stream stream;
@@ -65,9 +72,12 @@ uint32_t Stream::GetServerId() const {
   return kMinServerId + state_.id() % (kMinServerId / 2) + index_;
 }
 
+bool Stream::IsUuidOfCluster(std::string_view uuid, const topology::ClusterMap& map) {
+  ByteReader reader(uuid.substr(kLogIdSize));
+  return reader.ReadBigEndian<uint64_t>() >> 8 == map.state().cluster_id() << 8 >> 8;
+}
+
 bool Stream::IsUuidOfEarlierLog(std::string_view uuid) const {
-  constexpr size_t kLogIdSize = 8;
-  constexpr size_t kClusterIdSize = 7;
   const std::string_view own_uuid = uuid_;
   return uuid.substr(0, kLogIdSize) != own_uuid.substr(0, kLogIdSize) &&
          uuid.substr(kLogIdSize, kClusterIdSize) == own_uuid.substr(kLogIdSize, kClusterIdSize);

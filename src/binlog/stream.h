@@ -39,6 +39,8 @@ class Stream {
   // Returns nothing unless `name` is that of a file of this stream.
   std::optional<uint64_t> ParseFileName(std::string_view name) const;
   uint32_t GetServerId() const;
+  // Returns whether a stream of any activation of the log of the cluster of `map` had `uuid`.
+  static bool IsUuidOfCluster(std::string_view uuid, const topology::ClusterMap& map);
   // Returns whether a stream of another activation of this cluster's log had `uuid`.
   bool IsUuidOfEarlierLog(std::string_view uuid) const;
 

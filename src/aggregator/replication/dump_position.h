@@ -6,10 +6,10 @@
 
 namespace twinleaf::aggregator {
 
-// Checks the `gtids` of a SET GLOBAL gtid_purged in `session`. All tables of a source share one
+// Checks the value of a SET GLOBAL gtid_purged in `session`. All tables of a source share one
 // position, so this fails with error 3546 if a dump has another position than existing rows.
 // A dump turns sql_log_bin off first. Other sessions can add any set, to skip transactions.
-Status CheckDumpPosition(const GtidSet& gtids, Session& session);
+Status CheckDumpPosition(const GtidSet& dump_gtids, Session& session);
 
 }  // namespace twinleaf::aggregator
 

@@ -126,8 +126,10 @@ bool HaveEqualMemberNumbers(const SourceColumn& column, const DataType& target_t
 
 bool IsStringStoredExactly(const SourceColumn& column, const DataType& target_type) {
   const std::optional<CharacterSet> character_set = column.FindCharacterSet(target_type);
-  if (!character_set || !target_type.IsString() || target_type.HasMembers() ||
-      (character_set == CharacterSet::kBinary) != target_type.IsBinaryString()) {
+  if (!character_set || !target_type.IsString() || target_type.HasMembers()) return false;
+  // Bytes need not be valid text, and latin1 is converted.
+  if (character_set ==
+      (target_type.IsBinaryString() ? CharacterSet::kLatin1 : CharacterSet::kBinary)) {
     return false;
   }
   // CHAR removes trailing spaces, and BINARY is padded to its length.
@@ -137,7 +139,34 @@ bool IsStringStoredExactly(const SourceColumn& column, const DataType& target_ty
                                          : !is_fixed;
 }
 
+bool IsText(const DataType& type) {
+  return type.IsString() && !type.HasMembers() && !type.IsBinaryString();
+}
+
+// `column` has an integer type, YEAR, BIT or DECIMAL.
+bool IsNumberStoredExactly(const SourceColumn& column, const DataType& target_type) {
+  const TypeId id = GetTypeId(column);
+  const int scale = id == TypeId::kDecimal ? column.parameters[1] : 0;
+  switch (target_type.id) {
+    case TypeId::kDecimal:
+      return target_type.scale >= scale;
+    case TypeId::kYear:
+      return id == TypeId::kYear;
+    case TypeId::kBit:  // BIT(64) stores a negative number as a positive one.
+      return id == TypeId::kBit || (id == TypeId::kBigInt && target_type.length < 64);
+    case TypeId::kDouble:
+      return id == TypeId::kBigInt &&
+             static_cast<FieldType>(column.type_code) != FieldType::kLongLong;
+    default:
+      return target_type.IsInteger() ? scale == 0 : IsText(target_type) && id != TypeId::kBit;
+  }
+}
+
 }  // namespace
+
+bool SourceColumn::IsNumberStoredAsText(const DataType& target_type) const {
+  return GetTypeId(*this) <= TypeId::kDecimal && IsText(target_type);
+}
 
 bool SourceColumn::IsUnsigned(const DataType& target_type) const {
   return is_unsigned.value_or(target_type.is_unsigned);
@@ -167,13 +196,16 @@ bool SourceColumn::IsStoredExactlyAs(const DataType& target_type) const {
   const TypeId id = GetTypeId(*this);
   switch (id) {
     case TypeId::kBigInt:
-    case TypeId::kDecimal: {
-      const int scale = parameters[1];
-      if (target_type.id == TypeId::kDecimal) return target_type.scale >= scale;
-      return target_type.id >= TypeId::kTinyInt && target_type.id <= TypeId::kBigInt && scale == 0;
-    }
+    case TypeId::kYear:
+    case TypeId::kBit:
+    case TypeId::kDecimal:
+      return IsNumberStoredExactly(*this, target_type);
     case TypeId::kFloat:
       return target_type.IsFloatingPoint();
+    case TypeId::kDate:
+      return target_type.id == id || target_type.id == TypeId::kDateTime;
+    case TypeId::kJson:
+      return target_type.id == id || IsText(target_type);
     case TypeId::kDateTime:
     case TypeId::kTimestamp:
     case TypeId::kTime:

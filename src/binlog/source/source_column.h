@@ -23,6 +23,7 @@ struct SourceColumn {
   // Returns whether a column of `target_type` stores each value unchanged or, in strict mode,
   // refuses it.
   bool IsStoredExactlyAs(const DataType& target_type) const;
+  bool IsNumberStoredAsText(const DataType& target_type) const;
 
   uint8_t type_code = 0;
   uint8_t parameters[2] = {};

@@ -134,6 +134,7 @@ const std::string& GetOptionValue(std::span<const std::string> tokens, size_t in
 
 // Only InnoDB has foreign keys. The statement need not name the engine of its table.
 bool IgnoresForeignKeys(const SourceStatement& statement, std::span<const std::string> tokens) {
+  if (statement.has_xid) return false;
   for (size_t i = 0; i + 1 < tokens.size(); ++i) {
     if (tokens[i] != "engine") continue;
     const std::string& value = GetOptionValue(tokens, i);
@@ -233,7 +234,6 @@ void SourceStatement::ReadSettings(std::string_view status_variables) {
   ByteReader reader(status_variables);
   const auto read_text = [&reader] { return reader.ReadRaw(reader.ReadFixed<uint8_t>()); };
   bool has_catalog = false;  // MySQL logs it, and Twinleaf does not.
-  bool has_xid = false;
   while (!reader.empty()) {
     switch (reader.ReadFixed<StatusVariable>()) {
       case StatusVariable::kFlags:
@@ -309,6 +309,8 @@ Status SourceStatement::CheckKeepsRows() const {
     return MakeUnsupportedError(absl::AsciiStrToUpper(words) + " with IGNORE_SCHEMA_CHANGES = 1");
   };
   if (!tokens.empty() && std::ranges::count(kVerbs, tokens[0]) == 0) return refuse(tokens[0]);
+  // The body of a procedure or an event does not run when it is defined.
+  if (tokens.size() < 2 || tokens[1] != "table") return OkStatus();
   for (size_t i = 1; i + 1 < tokens.size(); ++i) {
     if (tokens[i + 1] == "partition" && std::ranges::count(kPartitionVerbs, tokens[i]) != 0) {
       return refuse(tokens[i] + " partition");

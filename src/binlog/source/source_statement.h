@@ -37,6 +37,7 @@ struct SourceStatement {
   uint16_t connection_collation_id = client_collation_id;
   uint16_t server_collation_id = client_collation_id;
   bool has_explicit_timestamp_defaults = true;
+  bool has_xid = false;  // Only a change of an InnoDB table has one.
   // MySQL 8 has logged it without an XID, so it has not changed an InnoDB table.
   bool is_nonatomic = false;
 };

@@ -206,17 +206,8 @@ class JsonReader {
   bool is_valid_ = true;
 };
 
-}  // namespace
-
-uint64_t ReadLittleEndian(size_t size, ByteReader& reader) {
-  uint64_t value = 0;
-  if (size > sizeof(value)) reader.MarkFailed();
-  reader.ReadRaw(size).copy(reinterpret_cast<char*>(&value), size);
-  return value;
-}
-
-std::string ReadLiteral(const SourceColumn& column, const DataType& target_type,
-                        ByteReader& reader) {
+std::string ReadSourceLiteral(const SourceColumn& column, const DataType& target_type,
+                              ByteReader& reader) {
   const auto [first, second] = column.parameters;
   if (column.type_code == kTimestampTypeCode) return ReadTimestamp(first, reader);
   if (column.type_code == kDateTimeTypeCode)
@@ -271,6 +262,26 @@ std::string ReadLiteral(const SourceColumn& column, const DataType& target_type,
       reader.MarkFailed();
       return "";
   }
+}
+
+}  // namespace
+
+uint64_t ReadLittleEndian(size_t size, ByteReader& reader) {
+  uint64_t value = 0;
+  if (size > sizeof(value)) reader.MarkFailed();
+  reader.ReadRaw(size).copy(reinterpret_cast<char*>(&value), size);
+  return value;
+}
+
+std::string ReadLiteral(const SourceColumn& column, const DataType& target_type,
+                        ByteReader& reader) {
+  std::string literal = ReadSourceLiteral(column, target_type, reader);
+  // The search for a row must compare a text column with a text.
+  if (column.IsNumberStoredAsText(target_type)) return QuoteString(literal);
+  if (static_cast<FieldType>(column.type_code) == FieldType::kJson && target_type.IsString()) {
+    return fmt::format("CONVERT({} USING utf8mb4) COLLATE utf8mb4_0900_bin", literal);
+  }
+  return literal;
 }
 
 }  // namespace twinleaf::binlog

@@ -151,6 +151,7 @@ def test_referential_action_that_mysql_ignores_stops_the_channel(source, connect
     [
         ["SET default_storage_engine = MyISAM", f"CREATE TABLE child (id INT, {CASCADING_KEY})"],
         ["CREATE TABLE child (id INT) ENGINE = MyISAM", f"ALTER TABLE child ADD {CASCADING_KEY}"],
+        ["CREATE TABLE child (id INT)", f"ALTER TABLE child ADD {CASCADING_KEY}, ENGINE = MyISAM"],
         [
             f"CREATE TABLE child (id INT, {CASCADING_KEY})",
             "SET foreign_key_checks = 0",
@@ -196,6 +197,19 @@ def test_channel_runs_only_the_cascades_of_the_source(source, connection, databa
     wait_for_replica(connection, source)
     query(connection, f"ALTER TABLE c ADD {CASCADING_KEY}")
     for statement in ("INSERT INTO t VALUES (1)", "INSERT INTO c VALUES (1)", "DELETE FROM t"):
+        query(source, statement)
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+def test_column_named_engine_does_not_remove_foreign_keys(source, connection, database):
+    for statement in (
+        "CREATE TABLE t (id INT PRIMARY KEY)",
+        f"CREATE TABLE a (id INT, engine TEXT, CHECK (engine = 'memory'), {CASCADING_KEY})",
+        "INSERT INTO t VALUES (1), (2)",
+        "INSERT INTO a (id) VALUES (1), (2)",
+        "DELETE FROM t WHERE id = 1",
+    ):
         query(source, statement)
     wait_for_replica(connection, source)
     assert_equal_rows(source, connection, database)
@@ -306,6 +320,12 @@ def test_ignored_truncation_of_a_partition_stops_the_channel(source, connection)
         wait_for_replica(connection, source)
 
 
+def test_ignored_procedure_can_mention_partitions(source, connection):
+    ignore_schema_changes(connection, source)
+    query(source, "CREATE PROCEDURE purge_rows() ALTER TABLE t DROP PARTITION p0")
+    wait_for_replica(connection, source)
+
+
 def test_xa_transaction_stops_the_channel_before_its_gtid(source, connection):
     query(source, "CREATE TABLE t (id INT)")
     ignore_schema_changes(connection, source)
@@ -334,6 +354,10 @@ def full_metadata(mysql):
         ("y YEAR, c INT", "MODIFY c INT UNSIGNED", "2000, 3000000000", "Out of range"),
         ("c ENUM('a', 'b')", "MODIFY c ENUM('new', 'a', 'b')", "'a'", "another type"),
         ("c TEXT", "MODIFY c TEXT CHARACTER SET utf16", "'a'", "another type"),
+        ("c DOUBLE", "MODIFY c BIGINT", "9007199254740993", "another type"),
+        ("c YEAR", "MODIFY c INT", "24", "another type"),
+        ("c BIT(8)", "MODIFY c TINYINT", "-1", "too long|Out of range"),
+        ("c BIGINT", "MODIFY c BIT(64)", "0xffffffffffffffff", "Out of range"),
         ("a INT, b INT", "MODIFY b INT FIRST", "1, 2", "another position"),
     ],
 )
@@ -363,6 +387,27 @@ def test_other_column_types_that_keep_the_values_are_accepted(source, connection
     query(source, "INSERT INTO u VALUES (3000000000, 'Zürich', 'Genève', 'é')")
     wait_for_replica(connection, source)
     assert_equal_rows(source, connection, database)
+
+
+def test_columns_of_another_kind_that_keep_the_values_are_accepted(source, connection):
+    ignore_schema_changes(connection, source)
+    query(
+        connection,
+        "CREATE TABLE t (id VARCHAR(20), a DATETIME, b SMALLINT, c TINYINT, d BIT(1), e DOUBLE,"
+        " f LONGTEXT COLLATE utf8mb4_unicode_ci, g VARBINARY(9))",
+    )
+    # The two ids are equal as floating-point numbers.
+    values = "'2020-01-02', 2020, 1, 1, -5, '[1]', 'é'"
+    for statement in (
+        "CREATE TABLE t (id BIGINT, a DATE, b YEAR, c BIT(1), d BOOL, e INT, f JSON, g VARCHAR(2))",
+        f"INSERT INTO t VALUES ({2**53}, {values}), ({2**53 + 1}, {values})",
+        f"DELETE FROM t WHERE id = {2**53 + 1}",
+    ):
+        query(source, statement)
+    wait_for_replica(connection, source)
+    assert query(connection, "SELECT CONCAT_WS(' ', id, a, b, c, d + 0, e, f, HEX(g)) FROM t")[
+        0
+    ] == (f"{2**53} 2020-01-02 00:00:00 2020 1 1 -5 [1] C3A9",)
 
 
 def test_generated_columns_and_fulltext_indexes(source, connection, database):
@@ -505,6 +550,27 @@ def test_second_dump_is_refused_if_a_channel_would_skip_transactions(start_clust
         query(mysql, "INSERT INTO rehearsal.t VALUES (3)")
         wait_for_replica(connection, mysql)
         assert_equal_rows(mysql, connection, "rehearsal")
+
+
+def test_dumps_of_split_shards_and_of_the_cluster_itself_are_accepted(start_cluster):
+    first, second, third = (f"{digit * 8}-0000-0000-0000-{digit * 12}" for digit in "123")
+    with start_cluster(aggregators=1, leaves=2).connect() as connection:
+        query(connection, "SET GLOBAL log_bin = ON")
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.t AS SELECT 1 AS id")
+        dumps = [dump_database(connection.port, "shop")]
+        query(connection, "INSERT INTO shop.t VALUES (2)")
+        dumps.append(dump_database(connection.port, "shop"))
+        for dump in [*dumps, dumps[0]]:
+            load_dump(connection.port, dump)
+        assert query(connection, "SELECT COUNT(*) FROM shop.t")[0] == (1,)
+
+        query(connection, "SET sql_log_bin = 0")
+        for gtids in (f"{first}:1-9", f"{first}:1-5,{second}:1-2"):
+            query(connection, "SET GLOBAL gtid_purged = %s", "+" + gtids)
+        for gtids in (f"{first}:1-5,{second}:1-2", f"{first}:1-12,{third}:1"):
+            with pytest.raises(pymysql.MySQLError, match="3546"):
+                query(connection, "SET GLOBAL gtid_purged = %s", "+" + gtids)
 
 
 def test_two_shards_move_in_through_failovers_and_back(start_cluster, mysql):
