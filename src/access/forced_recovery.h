@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -53,6 +54,8 @@ struct ReportedBranch {
   PartitionId partition = 0;
   std::vector<PartitionId> other_partitions;
   std::vector<Write> writes;
+  // By table, the lowest version that a cut branch has used. Empty from a leaf of release 0.4.0.
+  std::map<TableId, uint64_t> table_versions;
 };
 
 struct RecoveryScope {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "base/errors.h"
@@ -195,28 +196,28 @@ StatusOr<access::RecoveryScope> DataLossReporter::MakeScope() {
     scope.intervals.push_back({interval.partition_id(), interval.loss_epoch(),
                                interval.begin_timestamp(), interval.end_timestamp()});
   }
-  // The repair makes indexes and reference tables consistent, so only rows can remain in part.
-  for (const auto& [id, table] : snapshot->catalog->tables()) {
-    if (table->is_reference || table->database == kRecoveryDatabase) continue;
-    tables_by_key_prefix_[execution::MakeKeyPrefix(table->GetPrimaryIndex().id)] = table;
+  // One copy of a reference table stands for all. Each attempt must choose the same one, so it need
+  // not be available.
+  std::optional<PartitionId> reference_partition;
+  for (int id = 0; id < state_.partitions_size() && !reference_partition; ++id) {
+    if (std::ranges::count(scope.intervals, id, &access::LostInterval::partition) == 0) {
+      reference_partition = id;
+    }
   }
-  // A transaction can have been cut before a rewrite gave its table another primary index.
-  for (const auto& [id, job] : snapshot->jobs) {
-    const catalog::TablePointer table = snapshot->catalog->FindTable(job.table_id());
-    if (table == nullptr || table->is_reference || !job.has_rewrite()) continue;
-    TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
-                        catalog::DecodeTable(job.rewrite().definition()));
-    const auto former = std::make_shared<catalog::Table>(*definition);
-    former->database = table->database;
-    former->name = table->name;
-    tables_by_key_prefix_.try_emplace(execution::MakeKeyPrefix(former->GetPrimaryIndex().id),
-                                      former);
-  }
-  for (const auto& [prefix, table] : tables_by_key_prefix_) scope.key_prefixes.push_back(prefix);
+  catalog_ = snapshot->catalog;
+  TL_ASSIGN_OR_RETURN(
+      tables_, ReportedTables::Create(*snapshot, reference_partition, resources_.environment));
+  // The repair makes indexes consistent, so only rows can remain in part.
+  scope.key_prefixes = tables_.ListKeyPrefixes();
   return scope;
 }
 
 Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branches) {
+  // A cut branch can have only key change records, or a further copy of reference rows.
+  const auto is_listed = [this](const ReportedBranch& branch) {
+    return branch.outcome != ReportedBranch::Outcome::kCut || tables_.HasChanges(branch);
+  };
+  if (std::ranges::none_of(branches, is_listed)) return OkStatus();
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer row_table, FindOrCreateRowTable());
   access::DataClient& client = *resources_.data_client;
   ReportedRowEncoder encoder(*row_table, client.GetPartitionCount());
@@ -224,6 +225,7 @@ Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branch
   size_t batch_size = 0;
   bool has_in_doubt_branch = false;
   for (const ReportedBranch& branch : branches) {
+    if (!is_listed(branch)) continue;
     const bool is_cut = branch.outcome == ReportedBranch::Outcome::kCut;
     has_in_doubt_branch |= !is_cut;
     // Above the limit, a repeated branch only raises the counts.
@@ -231,13 +233,13 @@ Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branch
         !branch_hashes_.insert(HashShardKey(branch.transaction_id) + branch.partition).second) {
       continue;
     }
-    for (size_t index = 0; index < std::max<size_t>(branch.writes.size(), 1); ++index) {
-      const catalog::Table* table =
-          branch.writes.empty() ? nullptr : FindTableOfKey(branch.writes[index].key);
+    const std::vector<ReportedChange> changes = tables_.ListChanges(branch);
+    for (size_t index = 0; index < std::max<size_t>(changes.size(), 1); ++index) {
+      const ReportedChange* change = changes.empty() ? nullptr : &changes[index];
       ++row_counts_[{is_cut ? Finding::CUT_TRANSACTIONS : Finding::IN_DOUBT_TRANSACTIONS,
-                     table == nullptr ? 0 : table->id}];
+                     change == nullptr ? 0 : change->table->id}];
       if (is_cut && ++cut_row_count_ > kMaxCutRowCount) continue;
-      const execution::StoredEntry entry = encoder.EncodeRow(branch, index, table);
+      const execution::StoredEntry entry = encoder.EncodeRow(branch, index, change);
       batch->PutEntry(entry);
       batch_size += entry.value.size();
       if (batch_size < kMaxBatchSize) continue;
@@ -251,13 +253,6 @@ Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branch
   if (!has_in_doubt_branch) return OkStatus();
   return UpdateReport(
       [this](const Catalog&, CatalogEditor&, DataLossReport& report) { AddRowCounts(report); });
-}
-
-const catalog::Table* DataLossReporter::FindTableOfKey(const std::string& key) const {
-  const auto next = tables_by_key_prefix_.upper_bound(key);
-  return next == tables_by_key_prefix_.begin() || !key.starts_with(std::prev(next)->first)
-             ? nullptr
-             : std::prev(next)->second.get();
 }
 
 StatusOr<catalog::TablePointer> DataLossReporter::FindOrCreateRowTable() {
@@ -281,9 +276,7 @@ void DataLossReporter::AddRowCounts(DataLossReport& report) const {
       finding.set_row_count(std::max(finding.row_count(), count->second));
     }
   };
-  for (const auto& [prefix, table] : tables_by_key_prefix_) {
-    add_counts(table->id, table->database, table->name);
-  }
+  for (const auto& [id, table] : catalog_->tables()) add_counts(id, table->database, table->name);
   add_counts(0, "", "");
 }
 

@@ -14,6 +14,7 @@
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
 #include "ddl/recovery/data_loss_report.h"
+#include "ddl/recovery/reported_tables.h"
 
 namespace twinleaf::ddl {
 
@@ -61,13 +62,13 @@ class DataLossReporter {
   StatusOr<access::RecoveryScope> MakeScope();
   Status StoreBranches(const std::vector<access::ReportedBranch>& branches);
   StatusOr<catalog::TablePointer> FindOrCreateRowTable();
-  const catalog::Table* FindTableOfKey(const std::string& key) const;
   void AddRowCounts(DataLossReport& report) const;
 
   const Resources& resources_;
   CatalogStore& store_;
   const topology::ClusterState& state_;
-  std::map<std::string, catalog::TablePointer> tables_by_key_prefix_;
+  catalog::CatalogPointer catalog_;  // That of `tables_`.
+  ReportedTables tables_;
   // Of the branches that this object has stored.
   absl::flat_hash_set<uint64_t> branch_hashes_;
   std::map<std::pair<Finding::Kind, TableId>, uint64_t> row_counts_;

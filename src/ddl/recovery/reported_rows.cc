@@ -56,8 +56,11 @@ Table MakeRowTable(TableId id, std::string name) {
   return table;
 }
 
-std::string_view GetOutcomeName(ReportedBranch::Outcome outcome) {
-  if (outcome == ReportedBranch::Outcome::kCut) return "cut";
+std::string_view GetOutcomeName(ReportedBranch::Outcome outcome, const ReportedChange* change) {
+  if (outcome == ReportedBranch::Outcome::kCut) {
+    // Every write of a reference table involves all partitions, and the repair restores it.
+    return change != nullptr && change->table->is_reference ? "possibly_cut" : "cut";
+  }
   return outcome == ReportedBranch::Outcome::kCommittedInDoubt ? "in_doubt_committed"
                                                                : "in_doubt_rolled_back";
 }
@@ -66,39 +69,42 @@ std::string FormatEquality(const catalog::Column& column, const Value& value) {
   return sql::QuoteIdentifier(column.name) + " = " + FormatLiteral(value);
 }
 
-// Returns the columns of a stored row as the assignments of a SET clause.
-Value FormatRowImage(const execution::IndexCodec& codec, const std::optional<std::string>& value) {
-  Row row;
-  if (!value || !codec.DecodeValue(*value, &row).ok()) return Value::Null();
+bool IsAssignable(const catalog::Column& column) {
+  return !column.is_hidden && !column.generation_expression && !column.IsGenerated();
+}
+
+// Returns the columns of `row` as the assignments of a SET clause.
+Value FormatRowImage(const Table& table, const std::optional<Row>& row) {
+  if (!row) return Value::Null();
   std::vector<std::string> assignments;
-  for (size_t position = 0; position < row.size(); ++position) {
-    const catalog::Column& column = codec.table().columns[position];
-    if (column.is_hidden || column.generation_expression) continue;
-    assignments.push_back(FormatEquality(column, row[position]));
+  for (size_t position = 0; position < row->size(); ++position) {
+    const catalog::Column& column = table.columns[position];
+    if (IsAssignable(column)) assignments.push_back(FormatEquality(column, (*row)[position]));
   }
   return Value::String(fmt::to_string(fmt::join(assignments, ", ")));
 }
 
-// Returns an assignment that subtracts the difference between `row` and `previous_value`.
-Value FormatDecrement(const execution::IndexCodec& codec, const Row& row,
-                      std::string_view previous_value) {
-  Row previous_row;
-  if (!codec.DecodeValue(previous_value, &previous_row).ok()) return Value::Null();
+// Returns assignments that subtract the differences between `row` and `previous_row`.
+Value FormatDecrement(const Table& table, const Row& row, const Row& previous_row) {
+  std::vector<std::string> assignments;
   for (size_t position = 0; position < row.size(); ++position) {
+    const catalog::Column& column = table.columns[position];
     const std::string number = FormatLiteral(row[position]);
     const std::string previous_number = FormatLiteral(previous_row[position]);
-    if (number == previous_number) continue;
-    return Value::String(fmt::format("{0} = {0} - ({1} - {2})",
-                                     sql::QuoteIdentifier(codec.table().columns[position].name),
-                                     number, previous_number));
+    if (!IsAssignable(column) || number == previous_number) continue;
+    // A later schema change can have converted the counter, or computed a column from it.
+    if (!column.type.IsNumeric()) return Value::Null();
+    assignments.push_back(fmt::format("{0} = {0} - ({1} - {2})", sql::QuoteIdentifier(column.name),
+                                      number, previous_number));
   }
-  return Value::Null();
+  return Value::String(fmt::to_string(fmt::join(assignments, ", ")));
 }
 
-// Returns a statement that reverses `write`, or NULL without its previous value or a visible key.
-Value FormatUndoStatement(const execution::IndexCodec& codec, const ReportedBranch::Write& write) {
-  const Table& table = codec.table();
-  if (!write.previous_value) return Value::Null();
+// Returns a statement that reverses `change`, or NULL if no such statement is known.
+Value FormatUndoStatement(const ReportedChange& change) {
+  const Table& table = *change.table;
+  const ReportedBranch::Write& write = *change.write;
+  if (!change.is_reversible || !write.previous_value) return Value::Null();
   const std::string name =
       sql::QuoteIdentifier(table.database) + '.' + sql::QuoteIdentifier(table.name);
   const auto format_statement = [&](const char* verb, const Value& assignments,
@@ -107,23 +113,25 @@ Value FormatUndoStatement(const execution::IndexCodec& codec, const ReportedBran
     return Value::String(
         fmt::format("{} {} SET {}{}", verb, name, assignments.GetString(), where_clause));
   };
-  if (write.is_deletion) {
-    return format_statement("INSERT INTO", FormatRowImage(codec, write.previous_value), "");
-  }
-  Row row;
-  if (table.HasHiddenKey() || !write.value || !codec.DecodeValue(*write.value, &row).ok()) {
-    return Value::Null();
-  }
+  const Value previous_image = FormatRowImage(table, change.previous_row);
+  if (write.is_deletion) return format_statement("INSERT INTO", previous_image, "");
+  if (table.HasHiddenKey() || !change.row) return Value::Null();
+  const Row& row = *change.row;
+  const execution::IndexCodec codec(table, table.GetPrimaryIndex());
   std::vector<std::string> conditions;
   for (const catalog::IndexColumn& part : codec.key_columns()) {
     conditions.push_back(FormatEquality(table.columns[part.position], row[part.position]));
   }
   const std::string where_clause = fmt::format(" WHERE {}", fmt::join(conditions, " AND "));
   if (write.previous_value->empty()) return Value::String("DELETE FROM " + name + where_clause);
-  return format_statement("UPDATE",
-                          write.is_increment ? FormatDecrement(codec, row, *write.previous_value)
-                                             : FormatRowImage(codec, write.previous_value),
-                          where_clause);
+  // A schema job's rewrite changes no value, and its reversal would overwrite later changes.
+  if (previous_image.is_null() || previous_image == FormatRowImage(table, change.row)) {
+    return Value::Null();
+  }
+  return format_statement(
+      "UPDATE",
+      write.is_increment ? FormatDecrement(table, row, *change.previous_row) : previous_image,
+      where_clause);
 }
 
 // Returns a condition on the key's columns, or its bytes if a part is not an integer.
@@ -168,22 +176,25 @@ void CreateReportedRowTable(const catalog::Catalog& catalog, catalog::CatalogEdi
 }
 
 execution::StoredEntry ReportedRowEncoder::EncodeRow(const ReportedBranch& branch,
-                                                     size_t write_index, const Table* table) {
+                                                     size_t change_index,
+                                                     const ReportedChange* change) {
   const std::optional<DateTime> time = DateTime::FromEpochMicroseconds(
       branch.commit_time.time_since_epoch() / std::chrono::microseconds(1));
-  Row row = {Value::String(branch.transaction_id), Value::String(GetOutcomeName(branch.outcome)),
+  Row row = {Value::String(branch.transaction_id),
+             Value::String(GetOutcomeName(branch.outcome, change)),
              time ? Value::FromDateTime(*time) : Value::Null(), Value::Uint(branch.partition),
              Value::String(fmt::to_string(fmt::join(branch.other_partitions, ",")))};
-  if (table != nullptr) {
-    const ReportedBranch::Write& write = branch.writes[write_index];
-    const execution::IndexCodec codec(*table, table->GetPrimaryIndex());
-    row.insert(row.end(), {Value::String(table->database), Value::String(table->name),
-                           Value::String(write.is_deletion ? "delete" : "write"),
-                           FormatRowKey(codec, write.key), FormatRowImage(codec, write.value),
-                           FormatUndoStatement(codec, write)});
+  if (change != nullptr) {
+    const Table& table = *change->table;
+    const execution::IndexCodec key_codec(*change->key_definition,
+                                          change->key_definition->GetPrimaryIndex());
+    row.insert(row.end(), {Value::String(table.database), Value::String(table.name),
+                           Value::String(change->write->is_deletion ? "delete" : "write"),
+                           FormatRowKey(key_codec, change->write->key),
+                           FormatRowImage(table, change->row), FormatUndoStatement(*change)});
   }
   row.resize(kShardKeyPosition + 1);
-  row[kChangeIndexPosition] = Value::Uint(write_index);
+  row[kChangeIndexPosition] = Value::Uint(change_index);
   for (uint64_t& shard_key = shard_keys_[branch.partition];; ++shard_key) {
     row[kShardKeyPosition] = Value::Uint(shard_key);
     if (codec_.GetPartition(row, partition_count_) == branch.partition % partition_count_) break;

@@ -8,6 +8,7 @@
 #include "access/forced_recovery.h"
 #include "ddl/catalog_store.h"
 #include "ddl/recovery/data_loss_report.h"
+#include "ddl/recovery/reported_tables.h"
 #include "execution/recovery/repair_access.h"
 #include "execution/table_codec.h"
 
@@ -30,10 +31,10 @@ class ReportedRowEncoder {
   ReportedRowEncoder(const catalog::Table& row_table, uint32_t partition_count)
       : codec_(row_table, row_table.GetPrimaryIndex()), partition_count_(partition_count) {}
 
-  // Describes the write `write_index` of `branch`, whose key is in the primary index of `table`.
-  // If `table` is null, it describes only the branch.
-  execution::StoredEntry EncodeRow(const access::ReportedBranch& branch, size_t write_index,
-                                   const catalog::Table* table);
+  // Describes `change`, which has `change_index` in `branch`. If `change` is null, it describes
+  // only the branch.
+  execution::StoredEntry EncodeRow(const access::ReportedBranch& branch, size_t change_index,
+                                   const ReportedChange* change);
 
  private:
   const execution::IndexCodec codec_;

@@ -566,12 +566,16 @@ class TableRepair {
     return VisitEntries(unrepaired_partitions_, primary_.index().id, upgrade);
   }
 
-  // Returns a partition that has lost nothing, or else the one with the most rows. An epoch does
-  // not show what an old or damaged disk lacks.
+  // Returns a partition that has lost nothing, preferably one that serves, or else the one with the
+  // most rows. An epoch does not show what an old or damaged disk lacks.
   StatusOr<PartitionId> ChooseReferenceSource() const {
+    std::optional<PartitionId> unavailable_id;
     for (const PartitionId id : all_partitions_) {
-      if (!IsUnrepaired(id)) return id;
+      if (IsUnrepaired(id)) continue;
+      if (IsServing(state_.partitions(static_cast<int>(id)), MakeLeafLookup(state_))) return id;
+      unavailable_id = id;
     }
+    if (unavailable_id) return *unavailable_id;
     std::vector<uint64_t> row_counts(all_partitions_.size());
     const auto count_rows = [&](const Entries& rows, RepairTransaction&) {
       for (const StoredEntry& row : rows) ++row_counts[row.partition];

@@ -138,6 +138,10 @@ void OutcomeScan::AddCommit(const Record& commit, PartitionEntry& results) {
   AddPreviousValues(commit, request_, outcome);
   AddIncrements(commit, request_, field_codec_, outcome);
   if (outcome.writes().empty() && !request_.key_prefixes().empty()) return;
+  for (const auto& table : commit.tables) {
+    outcome.add_table_ids(table.table_id);
+    outcome.add_table_versions(table.version);
+  }
   page_size_ += outcome.ByteSizeLong();
   *results.add_transactions() = std::move(outcome);
 }

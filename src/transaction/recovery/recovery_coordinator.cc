@@ -38,6 +38,10 @@ ReportedBranch MakeReportedBranch(ReportedBranch::Outcome outcome, PartitionId p
          write.has_previous_value() ? std::optional(write.previous_value()) : std::nullopt,
          write.is_increment()});
   }
+  for (int i = 0; i < std::min(transaction.table_ids_size(), transaction.table_versions_size());
+       ++i) {
+    branch.table_versions[transaction.table_ids(i)] = transaction.table_versions(i);
+  }
   return branch;
 }
 

@@ -201,7 +201,8 @@ TEST_F(ForcedTransactionTest, WideStagedTransactionIsWholeOrAbsentOrReportedAsCu
     ForceImage(image);
     const std::string sum = *sums.insert(Query("SELECT SUM(amount) FROM t")).first;
     if (sum == "0" || sum == "1000") {
-      EXPECT_EQ(ListFindings("cut_transactions"), "");
+      // Each write of a reference table in the lost interval is listed.
+      EXPECT_EQ(ListFindings("cut_transactions"), "marker");
     } else {
       EXPECT_EQ(Query("SELECT COUNT(*) FROM twinleaf_recovery.force_1 WHERE outcome = 'cut'"), sum);
     }
@@ -448,6 +449,127 @@ TEST_F(ForcedTransactionTest, CutTransactionIsReportedAfterARewriteOfThePrimaryK
   EXPECT_EQ(Query("SELECT table_name, row_key FROM twinleaf_recovery.force_1 "
                   "WHERE operation = 'delete'"),
             fmt::format("u,`id` = {}", id));
+}
+
+class UndoStatementTest : public ForcedTransactionTest {
+ protected:
+  void SetUp() override {
+    ForcedTransactionTest::SetUp();
+    Execute("SET GLOBAL log_bin = ON");
+    Execute("CREATE TABLE orders (id INT PRIMARY KEY)");
+    healthy_id_ = FindId(FindLeafOfOtherPair());
+    forced_id_ = FindId(*lost_leaf_);
+  }
+
+  // Commits `statement` together with a write that FORCE loses.
+  void CommitCutTransaction(const std::string& statement) {
+    Execute("BEGIN");
+    Execute(statement);
+    Execute(fmt::format("REPLACE INTO orders VALUES ({})", forced_id_));
+    Execute("COMMIT");
+  }
+
+  // Returns the number of statements.
+  size_t RunUndoStatements() {
+    EXPECT_THAT(Query("SELECT undo_statement FROM twinleaf_recovery.force_1 "
+                      "WHERE undo_statement IS NOT NULL ORDER BY commit_time DESC"),
+                ::testing::Not(StartsWith("ERROR")));
+    const auto rows = client_->rows().value_or(std::vector<TestClient::TextRow>());
+    for (const TestClient::TextRow& row : rows) EXPECT_EQ(Query(*row[0]), "OK 1") << *row[0];
+    return rows.size();
+  }
+
+  int healthy_id_ = 0;
+  int forced_id_ = 0;
+};
+
+TEST_F(UndoStatementTest, RowsFollowLaterSchemaChanges) {
+  StopFirstLeaf();
+  CommitCutTransaction(fmt::format("UPDATE t SET amount = 5 WHERE id = {}", healthy_id_));
+  Execute("ALTER TABLE t MODIFY tag DECIMAL(10, 2)");
+  Execute("ALTER TABLE t ADD next_id INT NOT NULL DEFAULT (id + 1), ADD twice INT AS (2 * id)");
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, next_id), ADD SHARD KEY (id)");
+  Execute("ALTER TABLE t RENAME COLUMN amount TO total");
+  ForceStaleLeaf();
+  EXPECT_THAT(Query("SELECT row_image FROM twinleaf_recovery.force_1"),
+              HasSubstr(fmt::format("`tag` = {}.00, `total` = 5, `next_id` = {}", healthy_id_,
+                                    healthy_id_ + 1)));
+  EXPECT_EQ(RunUndoStatements(), 1);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t WHERE tag = id AND total = 0 AND next_id = id + 1"),
+            "100");
+}
+
+TEST_F(UndoStatementTest, RowWithoutALaterRandomValueHasNoImage) {
+  StopFirstLeaf();
+  CommitCutTransaction(fmt::format("UPDATE t SET amount = 5 WHERE id = {}", healthy_id_));
+  Execute("SET GLOBAL log_bin = OFF");
+  Execute("ALTER TABLE t ADD token CHAR(36) DEFAULT (UUID())");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(row_image), COUNT(undo_statement) "
+                  "FROM twinleaf_recovery.force_1"),
+            "1,0,0");
+}
+
+TEST_F(UndoStatementTest, CopiesOfAKeyChangeAreNotReversed) {
+  StopFirstLeaf();
+  CommitCutTransaction(fmt::format("DELETE FROM t WHERE id = {}", healthy_id_));
+  Execute("ALTER TABLE t ADD SHARD KEY (amount, tag)");
+  // Those of these rows that are in a forced partition are lost.
+  CommitCutTransaction("INSERT INTO t SELECT -n, n, 1 FROM numbers");
+  ForceStaleLeaf();
+  ASSERT_NE(Query("SELECT COUNT(*) FROM t WHERE id < 0"), "0");
+  RunUndoStatements();
+  EXPECT_EQ(Query("SELECT COUNT(*), MIN(id) FROM t"), "100,1");
+}
+
+TEST_F(UndoStatementTest, MovesThatTheRepairCompletesAreNotReversed) {
+  const int other_id = FindId(FindLeafOfOtherPair(), healthy_id_ + 1);
+  StopFirstLeaf();
+  Execute("BEGIN");
+  Execute(fmt::format("UPDATE t SET id = {} WHERE id = {}", FindId(*lost_leaf_, 200), healthy_id_));
+  Execute(fmt::format("UPDATE t SET id = {} WHERE id = {}", FindId(FindLeafOfOtherPair(), 300),
+                      forced_id_));
+  Execute(fmt::format("UPDATE t SET amount = 5 WHERE id = {}", other_id));
+  Execute("COMMIT");
+  ForceStaleLeaf();
+  EXPECT_EQ(RunUndoStatements(), 1);
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT tag), SUM(amount) FROM t"), "100,100,0");
+}
+
+TEST_F(UndoStatementTest, ChangeOfAReferenceTableIsListedOnce) {
+  Execute("CREATE REFERENCE TABLE stock (id INT PRIMARY KEY, quantity INT, price INT)");
+  Execute("INSERT INTO stock VALUES (1, 100, 7), (2, 100, 8)");
+  StopFirstLeaf();
+  CommitCutTransaction("UPDATE stock SET quantity = quantity - 1 WHERE id = 1");
+  Execute("ALTER TABLE stock MODIFY price DECIMAL(10, 2)");
+  ForceStaleLeaf();
+  EXPECT_EQ(ListFindings("cut_transactions"), "stock");
+  EXPECT_EQ(Query("SELECT DISTINCT outcome FROM twinleaf_recovery.force_1"), "possibly_cut");
+  EXPECT_EQ(RunUndoStatements(), 1);
+  EXPECT_EQ(Query("SELECT * FROM stock ORDER BY id"), "1,100,7.00;2,100,8.00");
+}
+
+class ReferenceRepairTest : public ForcedTransactionTest {
+ protected:
+  void SetUp() override { StartWithTable(6); }
+};
+
+TEST_F(ReferenceRepairTest, NeedsNoParticularHealthyPair) {
+  const std::vector<SimulatedNode*> first_pair = {lost_leaf_, stale_leaf_};
+  lost_leaf_ = &FindLeafOfOtherPair();
+  stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
+  Execute("CREATE REFERENCE TABLE names (id INT PRIMARY KEY, name TEXT)");
+  const int id = FindId(*lost_leaf_);
+  StopFirstLeaf();
+  Execute("INSERT INTO names VALUES (0, 'zero')");
+  cluster_->RunFor(1s);
+  for (SimulatedNode* leaf : first_pair) leaf->Kill();
+  LoseSecondLeaf();
+  SubmitForce();
+  cluster_->RunFor(10s);
+  EXPECT_EQ(
+      Query(fmt::format("SELECT name FROM t JOIN names ON names.id = amount WHERE t.id = {}", id)),
+      "zero");
 }
 
 TEST_F(ForcedTransactionTest, CutLoadIsReported) {
