@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import itertools
+import re
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -118,11 +119,17 @@ class TransferHistory:
         ]
 
     def _list_unverified_partitions(self) -> set[int]:
+        # The column PARTITIONS has all forced partitions, and only DETAIL the unverified ones.
         findings = self._run.run_sql(
-            "SELECT partitions FROM information_schema.data_loss WHERE kind = 'unverified_writes'"
+            "SELECT detail FROM information_schema.data_loss WHERE kind = 'unverified_writes'"
             " AND force_id = (SELECT MAX(force_id) FROM information_schema.data_loss)"
         )
-        return {int(partition) for (partitions,) in findings for partition in partitions.split(",")}
+        return {
+            partition_id
+            for (detail,) in findings
+            for first, last in re.findall(r"(\d+)(?:-(\d+))?", detail.partition(" predates ")[0])
+            for partition_id in range(int(first), int(last or first) + 1)
+        }
 
     def _was_partner_promoted(self, leaf: str, partner: str) -> bool:
         """Returns whether the master has declared `leaf` down while `partner` counted as up.

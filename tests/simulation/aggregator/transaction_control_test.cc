@@ -21,18 +21,25 @@ TEST_F(TransactionControlTest, RetryableErrorOfAnyCommandRollsBack) {
   // COM_STMT_PREPARE, COM_INIT_DB and COM_FIELD_LIST.
   for (const std::string& command : {std::string("\x16SELECT 1 FROM missing"),
                                      std::string("\2missing"), std::string("\4missing") + '\0'}) {
-    client->Query("BEGIN");
-    ASSERT_EQ(client->Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
-    client->SendCommand(command);
-    ASSERT_THAT(client->ReadAnswer(), IsError(1213));
-    // A driver that has ignored the error must not commit the rest of the transaction.
-    EXPECT_THAT(client->Query("INSERT INTO items VALUES (2, 'b')"), IsError(1213));
-    EXPECT_EQ(client->Query("SELECT id FROM items"), "");
-    client->Query("BEGIN");
-    client->SendCommand(command);
-    ASSERT_THAT(client->ReadAnswer(), IsError(1213));
-    EXPECT_EQ(client->Query("ROLLBACK"), "OK");
-    EXPECT_EQ(client->Query("SELECT id FROM items"), "");
+    // A driver that has ignored the error must not commit the rest of the transaction. BEGIN would
+    // commit the row unless the command itself has rolled it back.
+    for (const auto& [statement, is_refused] :
+         {std::pair("INSERT INTO items VALUES (2, 'b')", true),
+          {"COMMIT", true},
+          {"BEGIN", false},
+          {"ROLLBACK", false}}) {
+      SCOPED_TRACE(statement);
+      client->Query("BEGIN");
+      ASSERT_EQ(client->Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+      client->SendCommand(command);
+      ASSERT_THAT(client->ReadAnswer(), IsError(1213));
+      if (is_refused) {
+        EXPECT_THAT(client->Query(statement), IsError(1213));
+      } else {
+        EXPECT_EQ(client->Query(statement), "OK");
+      }
+      EXPECT_EQ(client->Query("SELECT id FROM items"), "");
+    }
   }
 }
 
