@@ -153,8 +153,9 @@ class Reconciler {
   void RemoveSurplusCopies(const Node& home, Partition& partition) {
     const bool is_pair_complete =
         HasAvailableCopy(partition, home.id()) && HasAvailableCopy(partition, home.partner_id());
+    // A target that is down counts too, because its rebuild starts when it returns.
     const auto awaits_copy = [&](NodeId leaf_id) {
-      return IsActiveMember(leaf_id) && !HasAvailableCopy(partition, leaf_id);
+      return FindLeaf(leaf_id) != nullptr && !HasAvailableCopy(partition, leaf_id);
     };
     // Until a rebuild has ended, the copy of a leaf that returns may be the only complete one.
     const bool awaits_rebuild = awaits_copy(home.id()) || awaits_copy(home.partner_id());

@@ -148,6 +148,26 @@ TEST_F(OperationsTest, LeafThatCrashesDuringItsRemovalCanStillTakeOver) {
   EXPECT_EQ(CountEvents("node_removed"), 2);
 }
 
+TEST_F(OperationsTest, RemovedLeafKeepsItsCopiesWhileTheirTargetsAreDown) {
+  StartCluster({.aggregator_count = 5});
+  SimulatedNode& lost_leaf = cluster_->GetLeaf(0);
+  for (const int index : {2, 3}) {
+    cluster_->fabric().SetBlocked(lost_leaf.name(), cluster_->GetLeaf(index).name(), true);
+  }
+  ASSERT_EQ(RemoveLeaves({lost_leaf.name(), cluster_->GetLeaf(1).name()}), OkStatus());
+  for (const int index : {1, 2, 3}) cluster_->GetLeaf(index).Kill();
+  cluster_->RunFor(seconds(8));
+  for (const int index : {2, 3}) cluster_->StartNode(cluster_->GetLeaf(index));
+  cluster_->RunFor(seconds(3));
+  lost_leaf.Kill();
+  cluster_->StartNode(cluster_->GetLeaf(1));
+  cluster_->RunFor(seconds(10));
+  for (PartitionId id = 0; id < cluster_->GetMap().partition_count(); ++id) {
+    EXPECT_TRUE(cluster_->IsServing(id)) << id;
+  }
+  EXPECT_EQ(CountEvents("node_removed"), 2);
+}
+
 TEST_F(OperationsTest, ForcedRemovalOfALostDiskKeepsTheLeafThatReplacedIt) {
   StartCluster({.witness_log_limit = 0});
   SimulatedNode& stale = cluster_->GetLeaf(0);
