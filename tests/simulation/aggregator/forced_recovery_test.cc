@@ -544,6 +544,7 @@ class KeyChangeForceTest : public ForcedRecoveryTest {
     for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetExtraLatency(20ms);
     changer_->SendQuery("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
     for (int i = 0; i < 10'000 && !is_in_penultimate_step(); ++i) cluster_->RunFor(1ms);
+    ASSERT_TRUE(is_in_penultimate_step());
     cluster_->RunFor(2ms);
     // The last fence, which deletes the former rows, waits for this transaction.
     ASSERT_EQ(writer_->Query("BEGIN"), "OK");
@@ -552,6 +553,9 @@ class KeyChangeForceTest : public ForcedRecoveryTest {
     for (int id = 11; id <= 100; ++id) {
       Execute(fmt::format("DELETE FROM t WHERE id = {0} AND amount = {0}", id));
     }
+    // The last step has begun, and has not ended.
+    const ddl::JobMap jobs = ddl::DecodeJobs(GetState().catalog()).value();
+    ASSERT_EQ(jobs.rbegin()->second.steps_size(), 1);
   }
 
   // The stale leaf gets all records from the witnesses.
