@@ -160,9 +160,10 @@ class Restorer {
                                  [this](uint64_t /*row_count*/) { return job_.CheckInterrupt(); }));
     if (statement_.replays_log) {
       AdjustRestorePoint(reports, context_);
-      const uint64_t timestamp = context_.until_timestamp();
       TL_ASSIGN_OR_RETURN(const topology::SchemaChangeAddress last_change,
-                          FindLastSchemaChange(job_, context_, manifest, reports));
+                          FindLastSchemaChange(job_, manifest, source_.name, reports, context_,
+                                               statement_.until ? nullptr : &result_.warnings));
+      const uint64_t timestamp = context_.until_timestamp();
       TL_ASSIGN_OR_RETURN(source_, RebuildDefinitions(source_, manifest, last_change, reports));
       if (!statement_.until) {
         result_.notes.push_back(MakeError(errors::kInternal, "The restored state is that of {}",

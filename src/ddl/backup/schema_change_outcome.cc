@@ -14,6 +14,9 @@
 #include "archive/range_reader.h"
 #include "archive/settings.h"
 #include "base/errors.h"
+#include "catalog/catalog.pb.h"
+#include "catalog/entry_format.h"
+#include "catalog/entry_keys.h"
 #include "ddl/backup/log_archive.h"
 #include "topology/change_log_state.h"
 #include "transaction/log/write_decoder.h"
@@ -105,8 +108,9 @@ class OutcomeSearch {
   bool is_cancelled_ = false;
 };
 
-StatusOr<bool> SearchOutcome(const OwnedJob& job, const TaskContext& context,
-                             const Attempt& attempt) {
+// Returns whether `attempt` has taken effect, or nothing if the archive ends before the evidence.
+StatusOr<std::optional<bool>> SearchOutcome(const OwnedJob& job, const TaskContext& context,
+                                            const Attempt& attempt) {
   const Resources& resources = job.resources();
   const archive::Settings& settings = context.archive_position().settings();
   const auto partition_count = static_cast<uint32_t>(context.archive_position().timelines_size());
@@ -128,17 +132,27 @@ StatusOr<bool> SearchOutcome(const OwnedJob& job, const TaskContext& context,
   const auto search =
       std::make_shared<OutcomeSearch>(files, attempt.change().address(), context.until_timestamp());
   const absl::Cleanup cancel_search = [&] { search->Cancel(); };
-  TL_ASSIGN_OR_RETURN(const std::optional<bool> is_effective,
-                      AccessStorage(resources, check_interrupt,
-                                    [search, inventory = std::move(inventory), partition_count] {
-                                      return search->Run(inventory, partition_count);
-                                    }));
-  if (is_effective) return *is_effective;
-  return MakeError(errors::kInvalidArgument,
-                   "Log archive '{}' lacks the outcome of the schema change at {}. Restore an "
-                   "earlier moment, or repeat the statement once the archive has caught up",
-                   settings.location(),
-                   FormatTimestamp(attempt.timestamp(), job.session().time_zone));
+  return AccessStorage(resources, check_interrupt,
+                       [search, inventory = std::move(inventory), partition_count] {
+                         return search->Run(inventory, partition_count);
+                       });
+}
+
+bool AffectsDatabase(const topology::SchemaChange& change, std::string_view database) {
+  const auto is_own_table = [&](std::string_view bytes) {
+    const auto table = catalog::ParseEntry<catalog::stored::Table>(bytes);
+    return !table.ok() || table->database() == database;
+  };
+  return std::ranges::any_of(change.entries(), [&](const topology::SchemaChange::Entry& entry) {
+    const std::string_view key = entry.key();
+    if (key.starts_with(catalog::kTablePrefix)) {
+      return (entry.has_old_value() && is_own_table(entry.old_value())) ||
+             (entry.has_new_value() && is_own_table(entry.new_value()));
+    }
+    if (key.starts_with(catalog::kViewPrefix)) return catalog::ParseViewKey(key).first == database;
+    return key.starts_with(catalog::kDatabasePrefix) &&
+           key.substr(catalog::kDatabasePrefix.size()) == database;
+  });
 }
 
 std::string MakeFirstKey(uint64_t sequence_number) {
@@ -149,9 +163,11 @@ std::string MakeFirstKey(uint64_t sequence_number) {
 
 }  // namespace
 
-StatusOr<SchemaChangeAddress> FindLastSchemaChange(const OwnedJob& job, const TaskContext& context,
-                                                   const Manifest& manifest,
-                                                   std::span<const TaskReport> reports) {
+StatusOr<SchemaChangeAddress> FindLastSchemaChange(const OwnedJob& job, const Manifest& manifest,
+                                                   std::string_view database,
+                                                   std::span<const TaskReport> reports,
+                                                   TaskContext& context,
+                                                   std::vector<Status>* warnings) {
   topology::CatalogState backup_catalog;
   *backup_catalog.mutable_entries() = manifest.replay_entries();
   const uint64_t backup_sequence_number =
@@ -162,7 +178,7 @@ StatusOr<SchemaChangeAddress> FindLastSchemaChange(const OwnedJob& job, const Ta
     const auto& keys = report.log().effective_schema_change_keys();
     effective_keys.insert(keys.begin(), keys.end());
     for (const Attempt& attempt : report.log().schema_change_attempts()) {
-      if (attempt.timestamp() <= context.until_timestamp()) attempts.push_back(&attempt);
+      attempts.push_back(&attempt);
     }
   }
   std::ranges::sort(attempts, std::greater(), [](const Attempt* attempt) {
@@ -171,13 +187,31 @@ StatusOr<SchemaChangeAddress> FindLastSchemaChange(const OwnedJob& job, const Ta
   for (const Attempt* attempt : attempts) {
     const SchemaChangeAddress& address = attempt->change().address();
     if (address.sequence_number() <= backup_sequence_number) break;
+    if (attempt->timestamp() > context.until_timestamp()) continue;
     if (effective_keys.contains(topology::MakeSchemaChangeKey(address))) return address;
     // The keys are sorted by sequence number. If only later numbers are known, as in objects that
     // were written with a delay, some attempt with this number has taken effect.
     const auto key = effective_keys.lower_bound(MakeFirstKey(address.sequence_number()));
     if (key == effective_keys.end() || *key < MakeFirstKey(address.sequence_number() + 1)) continue;
-    TL_ASSIGN_OR_RETURN(const bool is_effective, SearchOutcome(job, context, *attempt));
-    if (is_effective) return address;
+    if (!AffectsDatabase(attempt->change(), database)) continue;
+    TL_ASSIGN_OR_RETURN(const std::optional<bool> is_effective,
+                        SearchOutcome(job, context, *attempt));
+    if (is_effective.value_or(false)) return address;
+    if (is_effective.has_value()) continue;
+    const ArchivePosition& position = context.archive_position();
+    const std::string message =
+        fmt::format("Log archive '{}' lacks the outcome of the schema change at {}",
+                    position.settings().location(),
+                    FormatTimestamp(attempt->timestamp(), job.session().time_zone));
+    if (warnings == nullptr || attempt->timestamp() <= position.end_timestamp()) {
+      return MakeError(errors::kInvalidArgument,
+                       "{}. Restore an earlier moment, or repeat the statement once the archive "
+                       "has caught up",
+                       message);
+    }
+    warnings->push_back(
+        MakeError(errors::kInvalidArgument, "{}, so the restore stops before it", message));
+    context.set_until_timestamp(attempt->timestamp() - 1);
   }
   return SchemaChangeAddress();
 }

@@ -2,6 +2,8 @@
 #define TWINLEAF_DDL_BACKUP_SCHEMA_CHANGE_OUTCOME_H_
 
 #include <span>
+#include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "ddl/backup/owned_job.h"
@@ -12,11 +14,12 @@ namespace twinleaf::ddl {
 
 // Returns the last schema change up to the context's `until_timestamp` that has taken effect,
 // unless the backup has it. `reports` are those of the VERIFY tasks. If they leave the outcome of
-// an attempt open, it reads the later log, and fails if that lacks the outcome too. Needs a fiber.
-StatusOr<topology::SchemaChangeAddress> FindLastSchemaChange(const OwnedJob& job,
-                                                             const TaskContext& context,
-                                                             const Manifest& manifest,
-                                                             std::span<const TaskReport> reports);
+// an attempt on `database` open, it reads the later log. If that lacks the outcome too, it lowers
+// `until_timestamp` below the attempt and adds to `warnings`, or fails if `warnings` is null. Needs
+// a fiber.
+StatusOr<topology::SchemaChangeAddress> FindLastSchemaChange(
+    const OwnedJob& job, const Manifest& manifest, std::string_view database,
+    std::span<const TaskReport> reports, TaskContext& context, std::vector<Status>* warnings);
 
 }  // namespace twinleaf::ddl
 

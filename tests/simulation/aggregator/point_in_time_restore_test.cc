@@ -48,6 +48,40 @@ class PointInTimeRestoreTest : public LogArchiveFixture {
     EXPECT_EQ(DumpDatabase("copy"), after);
   }
 
+  // Leaves an archive that ends while it catches up: after `statement`, but before the next schema
+  // change. Table `t` has one row before `statement`, and two at the returned time.
+  int64_t TruncateArchiveAfter(const std::string& statement) {
+    StartArchivedCluster(
+        {.leaf_count = 2, .partition_count = 1, .replication = {.log_retention_size = 64 << 20}});
+    Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+    Execute("CREATE DATABASE other");
+    Execute("CREATE TABLE other.filler (id INT PRIMARY KEY, a LONGTEXT)");
+    BackUp();
+    bucket_->SetReachable(false);
+    // The writer repeats its failed object, and the next one has the first 8 MiB of the backlog.
+    const size_t kept_count = ListArchiveFiles("/log/log-").size() + 2;
+    cluster_->RunFor(3s);
+    Execute("INSERT INTO t VALUES (1)");
+    Execute(statement);
+    Execute("INSERT INTO t VALUES (2)");
+    cluster_->RunFor(1s);
+    const int64_t time = ReadTime();
+    cluster_->RunFor(2s);
+    for (int id = 0; id < 12; ++id) {
+      Execute(fmt::format("INSERT INTO other.filler VALUES ({}, REPEAT('x', 900000))", id));
+    }
+    Execute("DROP TABLE other.filler");
+    bucket_->SetReachable(true);
+    cluster_->RunFor(3s);
+    Execute("SET GLOBAL log_archive = ''");
+    cluster_->RunFor(2s);
+    const std::vector<std::string> paths = ListArchiveFiles("/log/log-");
+    for (size_t i = kept_count; i < paths.size(); ++i) {
+      EXPECT_EQ(bucket_->RemoveFile(paths[i]), OkStatus());
+    }
+    return time;
+  }
+
   size_t CountArchivedRanges() {
     Query("SHOW LOG ARCHIVE");
     return client_->rows().value().size();
@@ -296,6 +330,20 @@ TEST_F(PointInTimeRestoreTest, SchemaChangeDuringAnOutageOfTheBucketIsRestored) 
   EXPECT_EQ(DumpDatabase("copy"), dump);
 }
 
+TEST_F(PointInTimeRestoreTest, OutcomeOfASchemaChangeInAnotherDatabaseIsNotNeeded) {
+  const int64_t time = TruncateArchiveAfter("CREATE TABLE other.u (id INT PRIMARY KEY)");
+  EXPECT_EQ(RestoreCopy(time), "OK 2");
+  EXPECT_EQ(Query("RESTORE DATABASE latest FROM 's3://bucket/base' UNTIL LATEST"), "OK 2");
+}
+
+TEST_F(PointInTimeRestoreTest, LatestMomentPrecedesASchemaChangeWithAnUnknownOutcome) {
+  const int64_t time = TruncateArchiveAfter("CREATE TABLE u (id INT PRIMARY KEY)");
+  EXPECT_THAT(RestoreCopy(time), HasSubstr("lacks the outcome"));
+  EXPECT_EQ(Query("RESTORE DATABASE copy FROM 's3://bucket/base' UNTIL LATEST"), "OK 1");
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("the restore stops before it"));
+  EXPECT_EQ(Query("SHOW TABLES FROM copy"), "t");
+}
+
 TEST_F(PointInTimeRestoreTest, InventoryCanTakeLongWhileItsReadsProgress) {
   StartArchivedCluster({.leaf_count = 4, .partition_count = 8});
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
@@ -422,12 +470,13 @@ TEST_F(PointInTimeRestoreTest, ExpiredObjectsAreDeleted) {
   cluster_->RunFor(30s);
   const size_t point_count = ListArchiveFiles("/points/").size();
   EXPECT_LT(point_count, 25);
-  // The base copies need the objects from 10 s before their time on.
-  const size_t object_count = ListArchiveFiles("/log/log-").size();
-  EXPECT_LT(object_count, 35);
-  const size_t copy_count = ListArchiveFiles("/copy-").size();
-  EXPECT_LE(copy_count, 4);
-  EXPECT_LT(bucket_->disk().ListFiles().size() - point_count - object_count - copy_count, 8);
+  // Each partition also has a hint and its previous base copy.
+  const size_t hint_count = ListArchiveFiles("/hints/").size();
+  EXPECT_EQ(hint_count, 2);
+  EXPECT_EQ(ListArchiveFiles("/copy-").size(), 4);
+  const size_t previous_copy_count = 2;
+  EXPECT_LT(bucket_->disk().ListFiles().size() - point_count - hint_count - previous_copy_count,
+            35);
   EXPECT_THAT(RestoreCopy(ReadTime()), HasSubstr("lacks the log of partition 0 from the time"));
   BackUp("later");
   EXPECT_EQ(RestoreCopy(ReadTime(), "later"), "OK 1");
