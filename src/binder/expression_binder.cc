@@ -37,6 +37,16 @@ bool ReadsDerivedTable(const Expression& value, const JoinGroup& group) {
   });
 }
 
+// A comparison of `rows` with `volatile_fields` becomes a subquery, which may still read computed
+// group keys.
+void AddSubqueryInputs(const LogicalQueryPointer& volatile_fields,
+                       std::span<const ExpressionList> rows, Scope& scope) {
+  if (volatile_fields == nullptr || !scope.clause.allows_aggregates) return;
+  ExpressionList& inputs = scope.query->subquery_inputs;
+  for (const Output& field : volatile_fields->outputs) inputs.push_back(field.value);
+  for (const ExpressionList& row : rows) inputs.insert(inputs.end(), row.begin(), row.end());
+}
+
 }  // namespace
 
 StatusOr<Expression> ExpressionBinder::BindExpression(const sql::Expression& node, Scope& scope) {
@@ -248,6 +258,7 @@ StatusOr<Expression> ExpressionBinder::BindOperator(const sql::Expression& node,
   LogicalQueryPointer volatile_fields;
   if (rows[0].size() > 1) {
     TL_ASSIGN_OR_RETURN(volatile_fields, subqueries_.ExtractVolatileFields(rows));
+    AddSubqueryInputs(volatile_fields, rows, scope);
   }
   TL_ASSIGN_OR_RETURN(Expression result, CompareRows(node.op, rows[0], rows[1], state_.IsStored()));
   return subqueries_.AttachVolatileFields(volatile_fields, std::move(result));
@@ -265,6 +276,7 @@ StatusOr<Expression> ExpressionBinder::BindIn(const sql::Expression& node, Scope
   LogicalQueryPointer volatile_fields;
   if (left.size() > 1) {
     TL_ASSIGN_OR_RETURN(volatile_fields, subqueries_.ExtractVolatileFields(rows));
+    AddSubqueryInputs(volatile_fields, rows, scope);
   }
   ExpressionList terms;
   if (is_list) terms.push_back(left[0]);

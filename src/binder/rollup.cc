@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "binder/subquery_binder.h"
+#include "logical/traversal.h"
 
 namespace twinleaf::binder {
 namespace {
@@ -137,26 +139,62 @@ class RollupBinder {
     return bits;
   }
 
-  Status Substitute(Expression& value) const {
+  Status Substitute(Expression& value) {
     bool has_changed = false;
-    bool is_supported = true;
-    TL_ASSIGN_OR_RETURN(Expression result, expression::Rewrite(value, [&](const Expression& node) {
-                          Expression substitute = FindSubstitute(node);
-                          has_changed |= substitute != nullptr;
-                          if (substitute != nullptr || node->kind() != ExpressionKind::kSubquery)
-                            return substitute;
-                          is_supported &= std::ranges::none_of(
-                              node->arguments(), [&](const Expression& column) {
-                                return FindSubstitute(column) != nullptr;
-                              });
-                          return node;
-                        }));
-    if (!is_supported) return MakeUnsupportedError("a subquery that reads a ROLLUP key");
+    Status status;
+    const auto replace = [&](const Expression& node) {
+      Expression substitute = FindSubstitute(node);
+      if (substitute == nullptr && node->kind() == ExpressionKind::kSubquery) {
+        const StatusOr<Expression> subquery = SubstituteInComparison(node);
+        status.Update(subquery.status());
+        substitute = subquery.value_or(node);
+        if (ReadsKey(substitute))
+          status.Update(MakeUnsupportedError("a subquery that reads a ROLLUP key"));
+      }
+      has_changed |= substitute != nullptr && substitute != node;
+      return substitute;
+    };
+    TL_ASSIGN_OR_RETURN(Expression result, expression::Rewrite(value, replace));
+    TL_RETURN_IF_ERROR(status);
     if (has_changed) value = std::move(result);
     return statement_.ChargeCopy(value);
   }
 
-  Status SubstituteInWindow(LogicalWindow& window) const {
+  bool ReadsKey(const Expression& subquery) const {
+    return std::ranges::any_of(subquery->arguments(), [&](const Expression& column) {
+      return FindSubstitute(column) != nullptr;
+    });
+  }
+
+  // If the subquery `node` is a comparison with volatile fields, returns a copy that reads the
+  // ROLLUP keys, because an aggregate's argument may still use the original. Otherwise returns
+  // `node`.
+  StatusOr<Expression> SubstituteInComparison(const Expression& node) {
+    const LogicalQuery* const fields = FindVolatileFields(statement_.subqueries[node->index()]);
+    if (fields == nullptr) return node;
+    if (comparisons_.contains(node->index())) return comparisons_[node->index()];
+    LogicalSubquery subquery = statement_.subqueries[node->index()];
+    const auto fields_copy = std::make_shared<LogicalQuery>(*fields);
+    subquery.query = std::make_shared<LogicalQuery>(*subquery.query);
+    subquery.query->from.sources = {MakeDerivedSource(fields_copy)};
+    for (const LogicalQueryPointer& query : {fields_copy, subquery.query}) {
+      for (Output& output : query->outputs) TL_RETURN_IF_ERROR(Substitute(output.value));
+    }
+    SlotSet inputs = std::exchange(subquery.outer_slots, {});
+    inputs.insert(rollup_.keys.begin(), rollup_.keys.end());
+    inputs.insert(rollup_.level);
+    VisitAllNodes(*subquery.query, [&](const expression::Expression& part) {
+      if (part.kind() == ExpressionKind::kColumn && inputs.contains(part.index()))
+        subquery.outer_slots.insert(part.index());
+    });
+    const Expression result = expression::MakeSubquery(
+        statement_.subqueries.size(), node->type(),
+        statement_.slots.MakeReferences(subquery.outer_slots), node->coercibility());
+    statement_.subqueries.push_back(std::move(subquery));
+    return comparisons_[node->index()] = result;
+  }
+
+  Status SubstituteInWindow(LogicalWindow& window) {
     for (Expression& key : window.partition_keys) TL_RETURN_IF_ERROR(Substitute(key));
     for (OrderKey& key : window.order_keys) TL_RETURN_IF_ERROR(Substitute(key.value));
     for (plan::WindowFunction& function : window.functions) {
@@ -191,6 +229,7 @@ class RollupBinder {
   logical::Rollup& rollup_;
   ExpressionList is_rolled_up_;  // By key.
   std::map<Slot, Expression> grouping_values_;
+  std::map<size_t, Expression> comparisons_;  // By the index of the original subquery.
 };
 
 }  // namespace

@@ -19,6 +19,9 @@ using expression::MakeConstant;
 using Kind = sql::Expression::Kind;
 using sql::Operator;
 
+constexpr const char* kOperandName = "operand";
+constexpr const char* kComparisonName = "comparison";
+
 ExpressionList GetOutputReferences(const LogicalQuery& query) {
   ExpressionList references;
   references.reserve(query.outputs.size());
@@ -27,6 +30,19 @@ ExpressionList GetOutputReferences(const LogicalQuery& query) {
 }
 
 }  // namespace
+
+const LogicalQuery* FindVolatileFields(const LogicalSubquery& subquery) {
+  const LogicalQuery& query = *subquery.query;
+  if (query.outputs.size() != 1 || query.outputs[0].column.name != kComparisonName ||
+      query.from.sources.size() != 1) {
+    return nullptr;
+  }
+  // A derived table of the statement's text has an alias, or else keeps the names of its columns.
+  const Source& source = *query.from.sources[0];
+  const bool has_fields = source.kind == Source::Kind::kDerived && source.alias.empty() &&
+                          source.query->outputs[0].column.name == kOperandName;
+  return has_fields ? source.query.get() : nullptr;
+}
 
 StatusOr<ExpressionList> SubqueryBinder::BindFields(const sql::Expression& node, Scope& scope) {
   TL_ASSIGN_OR_RETURN(LogicalSubquery subquery, BindSubquery(*node.query, scope));
@@ -141,7 +157,8 @@ StatusOr<LogicalQueryPointer> SubqueryBinder::ExtractVolatileFields(
       const Expression operand =
           field->IsCall(FunctionId::kQuotient) ? field->arguments()[0] : field;
       TL_ASSIGN_OR_RETURN(Expression value, expression::Rewrite(operand, join_row_subquery));
-      AddOutput(std::move(value), {.name = "operand"}, {}, *query, statement_.slots);
+      AddOutput(std::move(value), {.name = kOperandName}, {}, *query, statement_.slots);
+      query->outputs.back().column.type.nullable = true;  // It may read a ROLLUP key.
       TL_ASSIGN_OR_RETURN(field, expression::Rewrite(field, [&](const Expression& node) {
                             return node == operand ? MakeOutputReference(query->outputs.back())
                                                    : nullptr;
@@ -166,7 +183,7 @@ Expression SubqueryBinder::AttachVolatileFields(LogicalQueryPointer fields, Expr
     subquery.outer_slots = Subtract(subquery.outer_slots, row->slots);
   }
   subquery.query->from.sources.push_back(MakeDerivedSource(std::move(fields)));
-  AddOutput(std::move(value), {.name = "comparison"}, {}, *subquery.query, statement_.slots);
+  AddOutput(std::move(value), {.name = kComparisonName}, {}, *subquery.query, statement_.slots);
   subquery.value = MakeOutputReference(subquery.query->outputs[0]);
   return AddSubquery(std::move(subquery), DataType::Boolean());
 }

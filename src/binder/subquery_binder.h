@@ -42,6 +42,9 @@ class SubqueryBinder {
   ExpressionBinder& expressions_;
 };
 
+// Returns the query of the volatile fields if AttachVolatileFields() made `subquery`, or else null.
+const LogicalQuery* FindVolatileFields(const LogicalSubquery& subquery);
+
 }  // namespace twinleaf::binder
 
 #endif  // TWINLEAF_BINDER_SUBQUERY_BINDER_H_
