@@ -146,11 +146,8 @@ def test_data_statements_need_the_privileges_of_mysql(cluster, mysql_port, grant
         (cluster.mysql_ports[0], mysql_port), grantee, statements, missing_sets
     )
     assert only_mysql == set()
-    # These reveal whether the table has rows, or lock them.
-    assert only_twinleaf == {
-        ("UPDATE own.t a, other.t b SET a.n = 1", "SELECT"),
-        ("SET @n = (SELECT COUNT(*) FROM other.t FOR UPDATE)", "DELETE", "LOCK TABLES", "UPDATE"),
-    }
+    # This reveals whether the table has rows.
+    assert only_twinleaf == {("UPDATE own.t a, other.t b SET a.n = 1", "SELECT")}
 
 
 def test_schema_changes_need_the_privileges_of_mysql(cluster, mysql_port):

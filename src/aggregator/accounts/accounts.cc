@@ -339,7 +339,7 @@ Account AccountDirectory::MergeRoles(const Account& account, RoleSet roles) cons
 }
 
 StatusOr<const Account*> AccountDirectory::GetCreator(const catalog::View& view) const {
-  const Account* creator = Find(view.creator_name, view.creator_host);
+  const Account* creator = FindDefiner(view.creator_name, view.creator_host);
   if (creator == nullptr) {
     return MakeError(
         errors::kUnknownDefiner,

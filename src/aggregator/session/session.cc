@@ -214,10 +214,12 @@ Status Session::UndoSideEffects() {
 Status Session::UseDatabase(std::string_view name) {
   return RunWithCurrentMetadata([&]() -> Status {
     if (name.empty()) return MakeError(errors::kNoDatabaseSelected, "No database selected");
+    // mysqldump --all-databases selects each listed database, whatever the account's privileges.
+    const bool is_listed_mysql = name == "mysql" && settings().lists_mysql_database;
     if (!introspection::IsInformationSchema(name) &&
-        !(name == "mysql" && settings().lists_mysql_database)) {
+        !(is_listed_mysql && identity().is_dump_program)) {
       if (!IsVisible(*account_, name)) return CheckPrivileges(*account_, privilege::kSelect, name);
-      if (metadata_->catalog->FindDatabase(name) == nullptr) {
+      if (!is_listed_mysql && metadata_->catalog->FindDatabase(name) == nullptr) {
         return MakeError(errors::kUnknownDatabase, "Unknown database '{}'", name);
       }
     }

@@ -55,7 +55,7 @@ Status AddViewSources(const sql::TableName& view, Mode mode, Session& session, L
   // As in MySQL, a view must not let its creator lock tables that it may only read.
   const catalog::View& definition = *catalog.FindView(view.database, view.name);
   const Account* creator =
-      session.metadata().accounts.Find(definition.creator_name, definition.creator_host);
+      session.metadata().accounts.FindDefiner(definition.creator_name, definition.creator_host);
   for (const catalog::TablePointer& table : plan->tables) {
     TL_RETURN_IF_ERROR(CheckPrivileges(creator != nullptr
                                            ? session.metadata().accounts.MergeDefaultRoles(*creator)

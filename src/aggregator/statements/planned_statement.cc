@@ -198,6 +198,12 @@ Status CheckTableUse(const planner::TableUse& use, const Account& account) {
                    account.name(), account.host(), use.name);
 }
 
+void RemoveLockUses(ExecutablePlan& plan) {
+  std::erase_if(plan.table_uses, [](const planner::TableUse& use) {
+    return use.operation == planner::TableOperation::kLock;
+  });
+}
+
 Status CheckDefinerUse(const binder::DefinerUse& definer_use, const Session& session) {
   const auto& [view_database, view_name, use] = definer_use;
   const Metadata& metadata = session.metadata();
@@ -311,9 +317,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
     plan->sets_found_rows = select->counts_found_rows;
   } else if (!plan->is_query || is_explain) {
     // MySQL does not check the privilege for FOR UPDATE in a statement that writes.
-    std::erase_if(plan->table_uses, [](const planner::TableUse& use) {
-      return use.operation == planner::TableOperation::kLock;
-    });
+    RemoveLockUses(*plan);
   }
   return plan;
 }
@@ -454,7 +458,7 @@ Status ExecuteUncached(const sql::Statement& statement, const Request& request) 
 }
 
 StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request& request,
-                                  std::vector<DataType>* types) {
+                                  std::vector<DataType>* types, bool checks_lock_privilege) {
   const sql::Statement statement{sql::DoStatement{std::move(expressions)},
                                  static_cast<uint32_t>(request.parameters.size())};
   Row values;
@@ -462,8 +466,9 @@ StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request
     planner::PlanContext context = MakePlanContext(request);
     // As in MySQL, only SELECT reads a snapshot. The locks matter only if a write can follow.
     context.locks_all_reads |= request.session.transaction().CanWriteAfterStatement();
-    TL_ASSIGN_OR_RETURN(const PlanPointer plan,
+    TL_ASSIGN_OR_RETURN(const std::shared_ptr<ExecutablePlan> plan,
                         request.session.compiler().Plan(statement, context));
+    if (!checks_lock_privilege) RemoveLockUses(*plan);
     TL_ASSIGN_OR_RETURN(values, FetchSingleRow(*plan, request));
     if (types != nullptr) *types = plan->columns.types();
     return OkStatus();

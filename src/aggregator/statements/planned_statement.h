@@ -36,8 +36,10 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request);
 Status ExecuteUncached(const sql::Statement& statement, const Request& request);
 
 // Returns the values of `expressions` as user variables hold them: numbers, strings and NULL.
+// Without `checks_lock_privilege`, FOR UPDATE in a subquery needs only SELECT.
 StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request& request,
-                                  std::vector<DataType>* types = nullptr);
+                                  std::vector<DataType>* types = nullptr,
+                                  bool checks_lock_privilege = true);
 
 }  // namespace twinleaf::aggregator
 

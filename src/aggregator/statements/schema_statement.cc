@@ -139,8 +139,9 @@ class SchemaAuthorizer {
 const Account* FindDefiner(const sql::TableName& name, const Session& session) {
   const catalog::View* view = session.metadata().catalog->FindView(
       session.ResolveDatabase(name.database).value_or(""), name.name);
-  return view == nullptr ? nullptr
-                         : session.metadata().accounts.Find(view->creator_name, view->creator_host);
+  return view == nullptr
+             ? nullptr
+             : session.metadata().accounts.FindDefiner(view->creator_name, view->creator_host);
 }
 
 AccountName GetName(const Account& account) { return {account.name(), account.host()}; }

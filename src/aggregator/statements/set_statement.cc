@@ -219,7 +219,9 @@ Status ExecuteStatement(const sql::SetStatement& statement, const Request& reque
   std::vector<DataType> types;
   Row values;
   TL_RETURN_IF_ERROR(RunWithVariableHints(request, [&]() -> Status {
-    TL_ASSIGN_OR_RETURN(values, EvaluateExpressions(std::move(expressions), request, &types));
+    // MySQL checks the privilege for FOR UPDATE in DO, but not in SET.
+    TL_ASSIGN_OR_RETURN(values, EvaluateExpressions(std::move(expressions), request, &types,
+                                                    /*checks_lock_privilege=*/false));
     return OkStatus();
   }));
   VariableUpdate update(&request.session);

@@ -74,6 +74,23 @@ TEST_F(PrivilegeTest, DefinerMatchesTheHostPatternOfItsAccount) {
   EXPECT_EQ(Query("SELECT * FROM names"), "a");
 }
 
+TEST_F(PrivilegeTest, DefinerMatchesTheHostPatternOfALaterAccount) {
+  RunAll({"CREATE DEFINER = analyst@localhost VIEW report AS SELECT hidden_amount FROM hr.salaries",
+          "CREATE USER analyst"});
+  EXPECT_THAT(tenant_->Query("SELECT * FROM report"), IsError(1356));
+  RunAll({"ALTER VIEW report AS SELECT id FROM hr.salaries"});
+  EXPECT_THAT(tenant_->Query("SELECT * FROM report"), IsError(1356));
+  RunAll({"GRANT SELECT ON hr.* TO analyst"});
+  EXPECT_EQ(tenant_->Query("SELECT * FROM report"), "1");
+  EXPECT_THAT(Query("LOCK TABLES report READ"), HasSubstr("'analyst'@'%'"));
+}
+
+TEST_F(PrivilegeTest, ListedMysqlDatabaseNeedsAPrivilegeForUse) {
+  ASSERT_EQ(tenant_->Query("SET information_schema_stats_expiry = 0"), "OK");
+  EXPECT_THAT(tenant_->Query("USE mysql"), IsError(1044));
+  RunAll({"SET information_schema_stats_expiry = 0", "USE mysql"});
+}
+
 TEST_F(PrivilegeTest, ProcessListHidesTheSourcePassword) {
   RunAll({"GRANT PROCESS ON *.* TO tenant"});
   // The statement waits for the other aggregator.
@@ -103,6 +120,7 @@ TEST_F(PrivilegeTest, ForUpdateNeedsItsPrivilegeInExpressionsAndViews) {
   RunAll({"GRANT SELECT ON hr.salaries TO tenant"});
   ASSERT_EQ(tenant_->Query("CREATE VIEW locked AS SELECT id FROM hr.salaries FOR UPDATE"), "OK");
   EXPECT_THAT(tenant_->Query("DO (SELECT id FROM hr.salaries FOR UPDATE)"), IsError(1142));
+  EXPECT_EQ(tenant_->Query("SET @id = (SELECT id FROM hr.salaries FOR UPDATE)"), "OK");
   EXPECT_THAT(tenant_->Query("SELECT * FROM locked"), IsError(1356));
   RunAll({"GRANT UPDATE ON hr.salaries TO tenant"});
   EXPECT_EQ(tenant_->Query("DO (SELECT id FROM hr.salaries FOR UPDATE)"), "OK");

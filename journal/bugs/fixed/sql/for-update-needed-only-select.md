@@ -6,7 +6,7 @@
 
 **Cause.** `BuildPlan` erased the lock uses of every statement but `SELECT`, and the binder recorded none inside a view.
 
-**Fix.** `DO` and `SET` need the privilege too, and the definer of a view needs it when the view is read. Ignoring the clause in a view, as
+**Fix.** `DO` needs the privilege too ([`SET` does not](set-for-update-was-refused.md)), and the definer of a view needs it when the view is read. Ignoring the clause in a view, as
 MySQL does, would have silently removed locks that programs rely on. As in MySQL, a statement that writes needs no privilege for the clause.
 
 **Cost.** Such a view gives 1356 until its definer has `UPDATE`, `DELETE` or `LOCK TABLES`.
