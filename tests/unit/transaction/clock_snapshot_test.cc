@@ -495,6 +495,8 @@ TEST_F(LimitedHistoryTest, WideCommitsCostNoSnapshot) {
 }
 
 TEST_F(LimitedHistoryTest, FullHistoryFailsOnlyAnUnregisteredSnapshot) {
+  MemoryReservation full_budget;
+  full_budget.ForceResize(GetMemoryBudget());
   ASSERT_EQ(BeginWithRead({Get(0, "a")}), "a=0");
   ASSERT_EQ(Describe(writer.Run({Put(1, "b", "1")})), "");
   RunFor(1500ms);
@@ -507,6 +509,21 @@ TEST_F(LimitedHistoryTest, FullHistoryFailsOnlyAnUnregisteredSnapshot) {
   EXPECT_EQ(Describe(later_reader.Run({Get(1, "b")})), "error 1213");
   EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "b=0");
   EXPECT_EQ(BeginWithRead({Get(1, "b")}), "b=" + std::string(1900, 'x'));
+}
+
+class ExceededHistoryTest : public ClockSnapshotTest {
+ protected:
+  ExceededHistoryTest() : ClockSnapshotTest({.max_history_size = 16 << 10}) {}
+};
+
+TEST_F(ExceededHistoryTest, UnregisteredSnapshotSurvivesWhileTheBudgetHasMemory) {
+  ASSERT_EQ(BeginWithRead({Get(0, "a")}), "a=0");
+  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kRegisterSnapshot);
+  for (int i = 0; i < 70; ++i) {
+    ASSERT_EQ(Describe(writer.Run({Put(1, "b", std::string(1900, 'x'))})), "");
+  }
+  cluster.ReleaseMessages(kReader, kLeaves[1]);
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "b=0");
 }
 
 class SpilledClockSnapshotTest : public ClockSnapshotTest {

@@ -10,11 +10,11 @@ second.
 
 **Fix.** The history is charged as it grows, and has a quarter of the budget. From a quarter of that limit on, a commit of over
 2 KiB starts a segment instead of being kept, which loses no state. A commit that is applied out of timestamp order must be
-kept, so at the limit the oldest segments go, and unregistered snapshots that need them get error 1213. Dropping segments alone
+kept, so at the limit the oldest segments go; those of unregistered snapshots [only if the budget is full](bulk-update-ends-snapshots.md). Dropping segments alone
 would have left some tens of milliseconds of history in this load. The same load now peaks at 65 MiB, without an error.
 
-**Cost.** One snapshot of the row store for each such commit. If small commits fill the limit in less than 1 s, which takes
-about 20,000 a second on a thread with 128 MiB, snapshots can fail before they register. The states of registered snapshots
+**Cost.** One snapshot of the row store for each such commit. If commits fill the budget in about 1 s,
+snapshots can fail before they register. The states of registered snapshots
 are outside the limit; each has about one segment.
 
 **Test.** `LimitedHistoryTest`.

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr Duration kHistoryTickPeriod = 500ms;
 // Covers kSnapshotRegistrationAge, and a pause of the coordinator that does not fail its links.
 constexpr Duration kRetention = kSnapshotRegistrationAge + 2s;
+// For a history above its size limit. Covers kSnapshotRegistrationAge and the message's delay.
+constexpr Duration kMinRetention = kSnapshotRegistrationAge + 250ms;
 constexpr int kRetentionTickCount = kRetention / kHistoryTickPeriod;
 // After each snapshot of the row store, the first write to a cached page copies that page.
 constexpr Duration kMinSegmentInterval = 20ms;
@@ -208,16 +210,20 @@ void ShardHistory::DropSegments(MonotonicTime min_time) {
 }
 
 void ShardHistory::EnforceSizeLimit() {
+  if (size_ <= memory_.size()) return;
+  memory_.ForceResize(size_);
   const size_t max_size = shard_.options.max_history_size;
-  if (size_ > max_size) {
+  if (size_ > max_size) DropSegments(shard_.clock.GetMonotonicTime() - kMinRetention);
+  // A few large commits can exceed `max_size`, so younger segments stay while the leaf has memory.
+  if (size_ > max_size && IsMemoryBudgetExceeded(MemoryPriority::kLong)) {
     AddSegmentToAllCopies();  // The last segment of a copy is never dropped.
-    Duration max_age = last_segment_time_ - tick_times_.front();
+    Duration max_age = kMinRetention;
     do {
       max_age = max_age / 8 * 7;
       DropSegments(last_segment_time_ - max_age + Duration(1));
     } while (size_ > max_size / 8 * 7 && max_age > Duration::zero());
   }
-  if (size_ > memory_.size()) memory_.ForceResize(size_ + kReservationStep);
+  memory_.ForceResize(size_ + kReservationStep);
 }
 
 void ShardHistory::Tick() {

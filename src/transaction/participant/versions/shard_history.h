@@ -82,7 +82,7 @@ class ShardHistory {
   // Drops the segments that ended before `min_time`, and charges the others to the memory budget.
   void DropSegments(MonotonicTime min_time);
   // Charges the segments to the memory budget, after dropping the oldest ones if they exceed
-  // `max_history_size`. Snapshots that need those and are not registered get a retryable error.
+  // `max_history_size`. Those of unregistered snapshots are dropped only if the budget is full.
   void EnforceSizeLimit();
   void Tick();
 
