@@ -17,8 +17,9 @@ using Kind = sql::Expression::Kind;
 }  // namespace
 
 StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, Scope& scope) {
-  if (const auto field = substituted_variables_.find(node.name);
-      node.kind == Kind::kUserVariable && field != substituted_variables_.end()) {
+  const auto field = substituted_variables_.find(node.name);
+  const bool is_field = field != substituted_variables_.end();
+  if (node.kind == Kind::kUserVariable && is_field && !assigned_variables_.contains(node.name)) {
     for (Scope* inner = &scope; inner != nullptr; inner = inner->parent) {
       CollectSlots(field->second, &inner->outer_slots);
     }
@@ -59,8 +60,9 @@ StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, S
   }
   ++statement_.volatile_call_count;
   TL_ASSIGN_OR_RETURN(Expression value, expressions_.BindExpression(*node.arguments[0], scope));
-  assigned_variables_[node.name] = value->type();
-  substituted_variables_.erase(node.name);
+  // As in MySQL, the variable of a field remains a string: a row can skip the assignment.
+  assigned_variables_[node.name] =
+      is_field && !value->type().IsString() ? field->second->type() : value->type();
   return MakeCall(FunctionId::kSetUserVariable, {name, std::move(value)});
 }
 

@@ -24,7 +24,10 @@ StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view st
 Status OrderAliasesOfOneTable(std::vector<Source*>& sources,
                               std::vector<plan::WriteTarget>& targets) {
   const auto assigns_key = [](const plan::WriteTarget& target) {
-    const auto is_assigned = [&](uint32_t position) { return target.AssignsColumn(position); };
+    // As in MySQL, an automatic assignment does not count. The update follows a row that it moves.
+    const auto is_assigned = [&](uint32_t position) {
+      return std::ranges::count(target.assignments, position, &plan::Assignment::column) > 0;
+    };
     return std::ranges::any_of(target.table->shard_key, is_assigned) ||
            std::ranges::any_of(target.table->GetPrimaryIndex().columns, is_assigned,
                                &catalog::IndexColumn::position);

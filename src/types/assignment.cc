@@ -379,15 +379,14 @@ class Assignment {
                           range.min, range.max);
     } else {
       ConvertToText();
+      Value original = value_;
       ConvertLatin1Bytes(source_, column_.collation, &value_);
-      const std::string_view text =
-          column_.IsBinaryString() ? value_.GetString() : TrimTrailingSpaces(value_.GetString());
+      // A binary connection defines the members of a latin1 column in UTF-8, and can name them so.
+      if (source_.IsBinaryString() && !NamesOnlyMembers(value_) && NamesOnlyMembers(original))
+        value_ = std::move(original);
+      const std::string_view text = GetMemberText(value_);
       number = GetMemberNumber(column_, text);
-      if (!is_enum) {
-        is_valid = std::ranges::all_of(std::views::split(text, ','), [&](const auto& name) {
-          return GetMemberNumber(column_, {name.begin(), name.end()}) != 0;
-        });
-      }
+      if (!is_enum) is_valid = NamesOnlyMembers(value_);
       if (number == 0 && !text.empty()) {
         NumberSyntax syntax{};
         number = ParseIntegerPrefix(text, &syntax);
@@ -403,6 +402,19 @@ class Assignment {
                  ? MakeInvalidMember(column_)
                  : MakeMembers(column_, static_cast<uint64_t>(number));
     return OkStatus();
+  }
+
+  std::string_view GetMemberText(const Value& value) const {
+    return column_.IsBinaryString() ? value.GetString() : TrimTrailingSpaces(value.GetString());
+  }
+
+  // Returns whether the string `value` is a member of the ENUM column, or a list of the SET's.
+  bool NamesOnlyMembers(const Value& value) const {
+    const std::string_view text = GetMemberText(value);
+    if (column_.id == TypeId::kEnum) return GetMemberNumber(column_, text) != 0;
+    return std::ranges::all_of(std::views::split(text, ','), [&](const auto& name) {
+      return GetMemberNumber(column_, {name.begin(), name.end()}) != 0;
+    });
   }
 
   Status AssignJson() {

@@ -162,7 +162,13 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
         if (value == original_row[i]) value = row[i];
       }
     }
-    return writer.UpdateRow(row, source_row + 1);
+    const uint64_t changed_count = counts.changed;
+    TL_RETURN_IF_ERROR(writer.UpdateRow(row, source_row + 1));
+    // A later alias must find the row also if an automatic assignment has changed its key.
+    const bool has_later_alias =
+        std::ranges::count(std::span(tables_).subspan(target + 1), tables_[target]) > 0;
+    if (!has_later_alias || counts.changed == changed_count) return OkStatus();
+    return relocated_rows.RecordUpdate(tables_[target]->writer, row, writer.LoadRow());
   });
 }
 

@@ -11,7 +11,8 @@
 
 namespace twinleaf::execution {
 
-// The rows whose keys the cascades of a statement have changed, and that it may still update.
+// The rows whose keys a cascade or an alias of a statement has changed, and that it may still
+// update.
 class RelocatedRows {
  public:
   explicit RelocatedRows(MemoryBudget* memory) : charge_(memory) {}

@@ -110,6 +110,13 @@ TEST_F(LoadDataTest, RunsAssignmentsFromLeftToRight) {
   EXPECT_EQ(LoadValue("INT", "(value) SET value = 5", "text\n"), "5");
 }
 
+TEST_F(LoadDataTest, AVariableKeepsItsFieldIfARowSkipsTheAssignmentOfANumber) {
+  constexpr std::string_view kClauses = "(@a) SET id = IF(@a = '-', @a := 0, @a), value = @a";
+  EXPECT_EQ(LoadValue("TEXT", kClauses, "007\n", "id, value"), "007,007");
+  EXPECT_EQ(LoadValue("TEXT", kClauses, "1.5\n", "id, value"), "1.5,1.5");
+  EXPECT_EQ(LoadValue("TEXT", kClauses, "-\n", "id, value"), "0,0");
+}
+
 TEST_F(LoadDataTest, RecognizesQuotedHeadersAndThoseOfVariables) {
   EXPECT_THAT(
       LoadValue("TEXT", "FIELDS TERMINATED BY ',' IGNORE 1 LINES", "\"value\",\"id\"\na,1\n"),

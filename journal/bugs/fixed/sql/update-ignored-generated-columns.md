@@ -8,7 +8,7 @@ generated value got error 1062 or skipped rows.
 **Cause.** These decisions looked only at the explicit assignments.
 
 **Fix.** They use `WriteTarget::AssignsColumn`, which includes the automatic ones. Later tables of a join read the first table's new
-generated values. Two aliases that change a generated key get error 1706.
+generated values. An alias [follows a row](two-aliases-refused-for-generated-key.md) whose generated key an earlier one has changed.
 
 **Cost.** An update of a unique generated value sorts its rows.
 
