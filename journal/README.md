@@ -151,6 +151,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some text results ignore the connection's collation (open)](bugs/open/default-collation-of-some-results.md)
 - [Two ways to set the default isolation level count as an assignment (open)](bugs/open/default-isolation-counts-as-assigned.md)
 - [A degraded leaf that a spare has replaced never takes over (open)](bugs/open/degraded-leaf-cannot-take-over.md)
+- [An object that the store loses is not listed as a gap (open)](bugs/open/deleted-archive-object.md)
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
 - [MySQL refuses some definitions of a dump (open)](bugs/open/dump-refused-by-mysql.md)
 - [SIGHUP directly after the start ends a node (open)](bugs/open/early-reload-stops-node.md)
@@ -171,6 +172,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An immutable backup cannot be restored (open)](bugs/open/immutable-backup-cannot-be-restored.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
+- [A definition loses the character set of its literals (open)](bugs/open/latin1-literals-in-definitions.md)
 - [The generated ids of LOAD DATA need not be consecutive (open)](bugs/open/load-ids-not-consecutive.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
@@ -239,6 +241,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Expiry deleted backups below the archive's prefix](bugs/fixed/archive/expiry-deletes-nested-backup.md)
 - [A gap without a failed request renewed no base copy](bugs/fixed/archive/gap-keeps-base-copy.md)
 - [With many streams, a failover stopped the archive and restores timed out](bugs/fixed/archive/inventory-of-many-streams.md)
+- [The renewal of a base copy deleted the only one that a standby could use](bugs/fixed/archive/renewal-deletes-usable-copy.md)
+- [RESTORE ... UNTIL failed for the unknown outcome of any schema change](bugs/fixed/archive/unknown-outcome-fails-restore.md)
 - [A remount of the archive's directory lost objects](bugs/fixed/archive/unmounted-directory.md)
 - [RESTORE ... UNTIL omitted a schema change from an outage of the store](bugs/fixed/archive/until-omits-schema-change.md)
 
@@ -256,6 +260,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [New connections missed a completed SET GLOBAL](bugs/fixed/clients/global-variable-delay.md)
 - [A driver committed half of a transaction after an error of COM_STMT_PREPARE](bugs/fixed/clients/ignored-prepare-error-cuts-transaction.md)
 - [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
+- [A definer that was created after its view needed exactly the view's host](bugs/fixed/clients/later-definer-needed-exact-host.md)
 - [A latin1 connection stored text double-encoded](bugs/fixed/clients/latin1-statement-text.md)
 - [A latin1 connection stored other bytes than MySQL](bugs/fixed/clients/latin1-variable-parameter.md)
 - [LOCK TABLES locked nothing](bugs/fixed/clients/lock-tables-locked-nothing.md)
@@ -272,11 +277,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A dropped account's connection became a new account](bugs/fixed/clients/recreated-account.md)
 - [REQUIRE NONE was ignored](bugs/fixed/clients/require-ssl-lockout.md)
 - [A value that was read and written back was corrupted](bugs/fixed/clients/result-character-set.md)
+- [The result columns of a view named the view's hidden table](bugs/fixed/clients/result-columns-named-hidden-table.md)
 - [Hints and session settings differed from MySQL](bugs/fixed/clients/session-settings.md)
 - [SHOW CREATE ignored ANSI_QUOTES](bugs/fixed/clients/show-create-ansi-quotes.md)
 - [SET_VAR hints were ignored](bugs/fixed/clients/statement-variable-scope.md)
 - [Accounts of one test module changed the results of another](bugs/fixed/clients/tests-share-accounts.md)
 - [A view with an unknown definer ran as the account that loaded it](bugs/fixed/clients/unknown-definer-became-loader.md)
+- [Any account could run `USE mysql`](bugs/fixed/clients/use-mysql-without-privilege.md)
 - [A view kept reading after REVOKE](bugs/fixed/clients/view-after-revoke.md)
 - [Overlapping read locks starved a write lock](bugs/fixed/clients/write-lock-starvation.md)
 
@@ -296,6 +303,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that was being removed did not fail over](bugs/fixed/control-plane/no-failover-during-removal.md)
 - [Only aggregators observed a leaf that was cut off from them](bugs/fixed/control-plane/observers-without-a-leaf.md)
 - [A leaf that restarted during REMOVE LEAF lost its copies too early](bugs/fixed/control-plane/removal-discards-complete-copy.md)
+- [A leaf under removal lost its copies while their targets were down](bugs/fixed/control-plane/removal-discards-copy-while-targets-are-down.md)
 - [REMOVE AGGREGATOR removed a leaf](bugs/fixed/control-plane/remove-aggregator-removes-leaf.md)
 - [A removed aggregator read from a demoted primary](bugs/fixed/control-plane/removed-aggregator-stale-read.md)
 - [A removed leaf replaced a new machine with its name](bugs/fixed/control-plane/removed-leaf-replaces-successor.md)
@@ -309,6 +317,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 - [One JSON document took each aggregator past its memory limit](bugs/fixed/limits/binary-log-parses-large-document.md)
 - [The binary log stopped at a transaction that exceeded the aggregator's memory](bugs/fixed/limits/binary-log-stops-at-large-transaction.md)
+- [A bulk update ended the young snapshots of all tables](bugs/fixed/limits/bulk-update-ends-snapshots.md)
 - [A catalog of many megabytes exceeded a small memory limit](bugs/fixed/limits/catalog-memory.md)
 - [A burst of wide commits caused failovers](bugs/fixed/limits/commit-burst-causes-failover.md)
 - [Commits were refused or stuck at the fiber limit](bugs/fixed/limits/commits-refused-at-fiber-limit.md)
@@ -335,6 +344,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Ordinary queries filled the plan cache](bugs/fixed/limits/plan-cache-memory.md)
 - [Ordinary queries filled the leaves' program caches](bugs/fixed/limits/program-cache-memory.md)
 - [A program repeated an ENUM's members for each reference](bugs/fixed/limits/program-repeats-members.md)
+- [A scan during DROP DATABASE blocked the event loop](bugs/fixed/limits/range-deletions-stall-leaf.md)
 - [Overlapping range locks took uncounted memory](bugs/fixed/limits/range-lock-memory.md)
 - [Many waiters for a range stalled their leaf](bugs/fixed/limits/range-waiters-stall-leaf.md)
 - [A rebuild of large rows took the only copy to twice its memory limit](bugs/fixed/limits/rebuild-memory.md)
@@ -350,11 +360,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The expressions of a materialized view ignored the memory limit and blocked the event loop](bugs/fixed/limits/view-expressions-ran-without-a-host.md)
 - [A view with `MAX` of long texts kept them in the leaves' memory](bugs/fixed/limits/view-keys-stayed-in-memory.md)
 - [The merge of a materialized view needed more memory than the leaf had](bugs/fixed/limits/view-merge-exceeded-memory.md)
+- [Thousands of waiting statements took an aggregator past its memory limit](bugs/fixed/limits/waiting-statements-leave-no-slack.md)
 - [One SELECT overflowed the stack](bugs/fixed/limits/window-stack-overflow.md)
 - [A write during `ALTER TABLE` evaluated the new columns on the event loop](bugs/fixed/limits/write-during-alter-blocked-the-event-loop.md)
 
 ## Fixed bugs: operations
 
+- [Two clusters overwrote each other's backup](bugs/fixed/operations/backup-of-other-cluster.md)
 - [Overlapping loads or schema changes starved a backup](bugs/fixed/operations/backup-starved-by-jobs.md)
 - [Blocked log output stopped a node](bugs/fixed/operations/blocked-log-output.md)
 - [A pause ended the drain delay](bugs/fixed/operations/drain-delay-after-pause.md)
@@ -395,6 +407,7 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: recovery
 
 - [The binary log omitted changes after a forced recovery](bugs/fixed/recovery/binary-log-omits-changes-after-force.md)
+- [FORCE did not report the reference table's part of a cut transaction](bugs/fixed/recovery/cut-reference-writes-unreported.md)
 - [A deposed master's repair reverted later writes](bugs/fixed/recovery/deposed-master-repairs.md)
 - [Ids that were inserted again after FORCE were also generated](bugs/fixed/recovery/explicit-ids-after-force.md)
 - [The first aggregator's initial disk started a second history](bugs/fixed/recovery/first-aggregator-old-disk.md)
@@ -404,6 +417,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The repair after FORCE deleted rows and left violations, silently](bugs/fixed/recovery/force-hides-violations.md)
 - [An outage or FORCE left storage that nothing deleted](bugs/fixed/recovery/force-leaks-storage.md)
 - [FORCE left indexes and reference tables inconsistent](bugs/fixed/recovery/force-leaves-inconsistent-tables.md)
+- [FORCE left stale generated values](bugs/fixed/recovery/force-left-stale-generated-values.md)
 - [FORCE lost or doubled rows whose key was updated](bugs/fixed/recovery/force-loses-moved-rows.md)
 - [FORCE destroyed rows from before an ALTER TABLE](bugs/fixed/recovery/force-loses-older-rows.md)
 - [A second FORCE lost the rows that the first repair had restored](bugs/fixed/recovery/force-of-unrepaired-copy.md)
@@ -424,6 +438,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf without its identity file deleted the last copies](bugs/fixed/recovery/lost-identity.md)
 - [Two records had the same log position](bugs/fixed/recovery/position-reuse.md)
 - [Three kinds of read could be rolled back by an old disk](bugs/fixed/recovery/reads-without-positions.md)
+- [The repair of a reference table waited for the pair of partition 0](bugs/fixed/recovery/reference-repair-needs-first-partition.md)
 - [A leaf that failed during its removal left the map too early](bugs/fixed/recovery/removed-partner-as-evidence.md)
 - [The repair after FORCE numbered rows again](bugs/fixed/recovery/repair-repeats-numbering.md)
 - [The events of a forced recovery showed table names to everybody](bugs/fixed/recovery/repair-warning-showed-names.md)
@@ -433,6 +448,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [After a crash of both leaves, the witness log was unusable](bugs/fixed/recovery/tail-prevents-takeover.md)
 - [FORCE changed temporary tables without a report](bugs/fixed/recovery/temporary-tables-after-force.md)
 - [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
+- [The undo statements of FORCE deleted rows that a job or the repair had moved](bugs/fixed/recovery/undo-deletes-moved-rows.md)
+- [The undo statements of FORCE erased columns that were converted later](bugs/fixed/recovery/undo-erases-converted-column.md)
 
 ## Fixed bugs: replication
 
@@ -444,8 +461,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A channel dropped the rows of an XA transaction](bugs/fixed/replication/channel-drops-xa-transaction.md)
 - [A channel stored other values if a column's type differed](bugs/fixed/replication/channel-ignores-column-types.md)
 - [A channel ran cascades that its source did not](bugs/fixed/replication/channel-runs-cascades-that-source-lacks.md)
+- [A channel stopped at harmless types and statements](bugs/fixed/replication/channel-stopped-at-harmless-differences.md)
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
+- [The check of a dump's position refused safe dumps](bugs/fixed/replication/dump-check-refused-safe-dumps.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
 - [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)
 - [The commits of job threads left no evidence](bugs/fixed/replication/job-commits-leave-no-evidence.md)
@@ -454,6 +473,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
 - [A replica resumed in a new binary log](bugs/fixed/replication/replica-resumes-in-new-log.md)
+- [A leaf filled its disk with a saved copy, and never started again](bugs/fixed/replication/saved-copy-fills-disk.md)
 - [After a second dump, a channel skipped transactions](bugs/fixed/replication/second-dump-skips-transactions.md)
 - [The process list showed SOURCE_PASSWORD](bugs/fixed/replication/source-password-in-process-list.md)
 - [A channel sent its password in clear text despite SOURCE_SSL = 1](bugs/fixed/replication/source-password-without-tls.md)
@@ -488,6 +508,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A key change gave a false error 1062 while a leaf was down](bugs/fixed/schema/key-change-false-duplicate.md)
 - [A key change lost the index entries of a row whose old key was updated](bugs/fixed/schema/key-change-misses-moved-row.md)
 - [A table refused all statements if the master died in its schema change](bugs/fixed/schema/master-dies-in-schema-change.md)
+- [A restored view outlived a REVOKE in another database](bugs/fixed/schema/moved-restored-view-outlived-revoke.md)
 - [A new child table got orphans](bugs/fixed/schema/new-child-gets-orphans.md)
 - [A new cascading foreign key refused valid deletes](bugs/fixed/schema/new-foreign-key-refuses-deletes.md)
 - [A new `AUTO_INCREMENT` sequence started below the largest value](bugs/fixed/schema/new-sequence-misses-moved-row.md)
@@ -497,6 +518,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An INSERT was refused while its omitted column got NOT NULL and a default](bugs/fixed/schema/old-default-meets-new-condition.md)
 - [A default with a table qualifier failed after a rename](bugs/fixed/schema/qualified-default.md)
 - [Any schema change aborted queries that were sending rows](bugs/fixed/schema/query-aborted-by-schema-change.md)
+- [RENAME TABLE created materialized views without a privilege](bugs/fixed/schema/rename-created-view-without-privilege.md)
 - [A column could not be renamed and numbered at once](bugs/fixed/schema/renamed-column-not-numbered.md)
 - [TRUNCATE, DROP and RENAME overtook older writers](bugs/fixed/schema/replacement-overtakes-writers.md)
 - [TRUNCATE and RENAME committed half of a transaction](bugs/fixed/schema/transaction-split-by-truncate.md)
@@ -508,12 +530,14 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: sql
 
+- [An added default was converted through a merged type](bugs/fixed/sql/added-default-merged-type.md)
 - [IP address functions followed the C library](bugs/fixed/sql/address-functions.md)
 - [An aggregate in a subquery was computed in the wrong query](bugs/fixed/sql/aggregate-owner.md)
 - [A shard key refused values that other columns answer](bugs/fixed/sql/ambiguous-shard-key.md)
 - [A condition captured the id of a row that was not changed](bugs/fixed/sql/assigning-conditions.md)
 - [ORDER BY ran an assignment before the sort](bugs/fixed/sql/assignment-alias-in-order.md)
 - [A comparison of two binary collations depended on its order](bugs/fixed/sql/binary-collation-join.md)
+- [The errors of foreign keys showed a hidden child table](bugs/fixed/sql/cascade-error-showed-hidden-row.md)
 - [A multi-row `DELETE` left orphans in a table without a primary key](bugs/fixed/sql/cascade-of-moved-row.md)
 - [A cascade of a shard key gave error 1452](bugs/fixed/sql/cascade-of-shard-key.md)
 - [Column names ignored case only for ASCII letters](bugs/fixed/sql/column-name-case.md)
@@ -523,23 +547,28 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A CHECK did not see the generated id](bugs/fixed/sql/constraint-on-generated-id.md)
 - [A DATE does not equal a text column that has a time of day](bugs/fixed/sql/date-compared-with-text-column.md)
 - [A default read a cast of the input instead of the stored value](bugs/fixed/sql/default-reads-cast-value.md)
+- [A default evaluated the inserted expression again](bugs/fixed/sql/default-repeated-inserted-expression.md)
 - [A DELETE of a parent and its children gave error 1451](bugs/fixed/sql/delete-children-with-parent.md)
 - [A DOUBLE parameter matched several BIGINT values](bugs/fixed/sql/double-parameter-id.md)
 - [UUID() and RAND() repeated within a statement](bugs/fixed/sql/duplicate-uuids.md)
 - [An ENUM was text after ROLLUP or MAX](bugs/fixed/sql/enum-after-grouping.md)
 - [The invalid value of an ENUM became its empty member](bugs/fixed/sql/enum-error-value.md)
 - [Binary ENUM and SET columns lost spaces and their character set](bugs/fixed/sql/enum-expressions.md)
+- [EXPLAIN and errors showed the definition of a hidden inner view](bugs/fixed/sql/explain-showed-hidden-view.md)
 - [Storing an extreme DOUBLE as text aborted the node](bugs/fixed/sql/extreme-double-to-text.md)
 - [A FLOAT lost digits in a VARCHAR column](bugs/fixed/sql/float-to-varchar-digits.md)
+- [FOR UPDATE needed only SELECT in DO, SET and views](bugs/fixed/sql/for-update-needed-only-select.md)
 - [The foreign keys of a parent applied in another order than in MySQL](bugs/fixed/sql/foreign-key-action-order.md)
 - [A SET column found no parent, and a cascade changed unrelated columns](bugs/fixed/sql/foreign-key-values.md)
 - [SQL_CALC_FOUND_ROWS was refused with user-level locks](bugs/fixed/sql/found-rows-side-effects.md)
 - [A RANGE frame beyond the last date had only its peers](bugs/fixed/sql/frame-beyond-last-date.md)
 - [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
 - [Text that a function creates ignored `collation_connection`](bugs/fixed/sql/function-result-collation.md)
+- [A column that became generated kept its values](bugs/fixed/sql/generated-column-kept-old-values.md)
 - [No search used a global key with a prefix](bugs/fixed/sql/global-prefix-key-unused.md)
 - [Two names of one expression were one group key](bugs/fixed/sql/grouping-name-identity.md)
 - [HAVING took a column for a group key with an equal expression](bugs/fixed/sql/having-equal-column.md)
+- [A hexadecimal bound was compared with a clamped indexed column](bugs/fixed/sql/hexadecimal-bound-of-narrow-index.md)
 - [INSERT IGNORE dropped a row that references itself](bugs/fixed/sql/ignore-drops-self-reference.md)
 - [IGNORE dropped all text after a character that the column lacks](bugs/fixed/sql/ignore-truncates-text.md)
 - [An index on an expression changed a comparison](bugs/fixed/sql/indexed-expression-comparison.md)
@@ -558,10 +587,19 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Writing back an unchanged JSON document counted as a change](bugs/fixed/sql/json-unchanged-update.md)
 - [UPPER and LOWER of latin1 text used Unicode's mappings](bugs/fixed/sql/latin1-case-mapping.md)
 - [A latin1 result dropped characters](bugs/fixed/sql/latin1-drops-characters.md)
+- [A latin1 ENUM or SET did not accept its own bytes](bugs/fixed/sql/latin1-members-from-bytes.md)
+- [A binary connection could not name the latin1 members that it had defined](bugs/fixed/sql/latin1-members-on-binary-connection.md)
 - [A latin1 TEXT column truncated values that fit](bugs/fixed/sql/latin1-text-capacity.md)
 - [Columns of release 0.2.0 silently merged keys that MySQL distinguishes](bugs/fixed/sql/legacy-collation-weights.md)
 - [LIKE ignored NO_BACKSLASH_ESCAPES and wildcards as escapes](bugs/fixed/sql/like-escapes.md)
+- [LOAD DATA ran SET in the order of the columns](bugs/fixed/sql/load-assignment-order.md)
+- [LOAD DATA misread a date that passed through a variable](bugs/fixed/sql/load-date-through-variable.md)
+- [LOAD DATA dropped backslashes](bugs/fixed/sql/load-dropped-backslashes.md)
+- [LOAD DATA ignored records instead of lines](bugs/fixed/sql/load-ignored-lines.md)
+- [A large LOAD DATA read the table that a temporary table hides](bugs/fixed/sql/load-ignored-temporary-table.md)
+- [LOAD DATA stored U+FFFD for invalid text](bugs/fixed/sql/load-replaced-invalid-text.md)
 - [A subquery of `information_schema` in `LOAD DATA` read the file instead](bugs/fixed/sql/load-subquery-read-the-file.md)
+- [LOAD DATA read a field as a number after a conditional assignment](bugs/fixed/sql/load-variable-took-assigned-type.md)
 - [LOCATE missed a match in a long text](bugs/fixed/sql/locate-long-text.md)
 - [A locking search by a global unique key found no row](bugs/fixed/sql/locking-search-through-lookup.md)
 - [Operands of unrelated types gave other answers than in MySQL](bugs/fixed/sql/mixed-expressions.md)
@@ -580,25 +618,32 @@ describes the code at the time of writing, so its names and figures can be out o
 - [REGEXP_INSTR saw the text before its position](bugs/fixed/sql/regexp-position.md)
 - [A repeated local time split groups and broke the order](bugs/fixed/sql/repeated-hour-splits-groups.md)
 - [A repeated statement had its side effects twice](bugs/fixed/sql/repeated-side-effects.md)
+- [A repeated subquery lost the order of its `UNION`](bugs/fixed/sql/repeated-subquery-lost-its-order.md)
 - [The uses of one subquery chose different tied rows](bugs/fixed/sql/repeated-subquery-ties.md)
 - [ROLLUP confused two keys with equal expressions](bugs/fixed/sql/rollup-equal-keys.md)
 - [ROLLUP returned a row for no input, and totals of another sample](bugs/fixed/sql/rollup-rows.md)
+- [INSERT ... SELECT and LOAD DATA rounded the quotients of defaults](bugs/fixed/sql/rounded-quotient-of-default.md)
 - [A running total in a user variable lost its fraction](bugs/fixed/sql/running-total-variable.md)
 - [Safe update mode allowed writes of whole tables, and refused joins by key](bugs/fixed/sql/safe-updates-key-rule.md)
+- [ALTER TABLE computed other generated values than INSERT](bugs/fixed/sql/schema-job-computed-other-values.md)
 - [Writes to a table that references itself went in partition order](bugs/fixed/sql/self-reference-row-order.md)
+- [`FOR UPDATE` in `SET` needed a privilege that MySQL does not require](bugs/fixed/sql/set-for-update-was-refused.md)
 - [Set operations and recursions lost digits](bugs/fixed/sql/set-operation-digits.md)
 - [`ONLY_FULL_GROUP_BY` accepted an ungrouped column of a `LATERAL` table](bugs/fixed/sql/single-row-table-dependence.md)
 - [A skipped row left a gap among the ids of one INSERT](bugs/fixed/sql/skipped-row-generated-ids.md)
 - [Literals from a subquery overrode the collation of a column](bugs/fixed/sql/subquery-literal-collation.md)
 - [A quotient differed from itself across a subquery](bugs/fixed/sql/subquery-quotient-digits.md)
 - [A SUM of quotients lost its extra digits](bugs/fixed/sql/sum-of-quotients.md)
+- [ALTER TABLE changed the rows of a temporary table](bugs/fixed/sql/temporary-alter-changed-rows.md)
 - [A time with a fraction was read as a date](bugs/fixed/sql/time-text-read-as-date.md)
 - [Time zone names were case-sensitive](bugs/fixed/sql/time-zone-name-case.md)
 - [One failed read made a time zone unknown](bugs/fixed/sql/time-zone-read-failure.md)
+- [UPDATE under two aliases was refused if it could change a generated key](bugs/fixed/sql/two-aliases-refused-for-generated-key.md)
 - [UNION turned characters into question marks](bugs/fixed/sql/union-character-set.md)
 - [MODIFY changed which of two duplicates an upsert updates](bugs/fixed/sql/unique-key-order.md)
 - [A subquery ran in the wrong partition if the outer key could not match](bugs/fixed/sql/unmatchable-shard-key.md)
 - [`ORDER BY ... LIMIT` and `MIN` missed low `BIGINT UNSIGNED` values](bugs/fixed/sql/unsigned-batch-order.md)
+- [UPDATE ignored generated columns in its order and its reads](bugs/fixed/sql/update-ignored-generated-columns.md)
 - [The result of an UPDATE of a unique key depended on the shard key](bugs/fixed/sql/update-order.md)
 - [A subquery of an UPDATE read the statement's own writes](bugs/fixed/sql/update-reads-own-writes.md)
 - [An upsert ignored the table of an assigned column](bugs/fixed/sql/upsert-qualifier.md)
@@ -606,14 +651,18 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An INSERT read user variables of another row](bugs/fixed/sql/upsert-reads-variable.md)
 - [An upsert read a converted value instead of its source column](bugs/fixed/sql/upsert-source-columns.md)
 - [The first digits of UUID() repeated within a statement](bugs/fixed/sql/uuid-prefix-repeats.md)
+- [A variable with `UUID()` conflicted with a column of the default collation](bugs/fixed/sql/uuid-variable-collation.md)
 - [Valid statements got errors](bugs/fixed/sql/valid-statement-errors.md)
 - [A condition ran before its variable was assigned](bugs/fixed/sql/variable-condition-pushdown.md)
 - [Names of user variables ignored only the case of ASCII letters](bugs/fixed/sql/variable-name-case.md)
 - [A user variable replaced bytes by question marks](bugs/fixed/sql/variable-replaces-bytes.md)
 - [Subqueries and conditions missed the assignments of their statement](bugs/fixed/sql/variables-in-subqueries.md)
+- [An unused part of a view listed the columns of a hidden table](bugs/fixed/sql/view-listed-hidden-columns.md)
 - [A materialized view had no rows for a range from the zero date](bugs/fixed/sql/view-range-invalid-bound.md)
 - [A view's rows depended on the reader's collation](bugs/fixed/sql/view-reader-collation.md)
 - [A materialized view answered for another time zone](bugs/fixed/sql/view-time-zone-of-text.md)
+- [A view used its reader's account for the grant tables and CURRENT_USER()](bugs/fixed/sql/view-used-reader-account.md)
+- [A row comparison with `RAND()` could not read a `ROLLUP` key or a computed group key](bugs/fixed/sql/volatile-comparison-of-rollup-key.md)
 - [A volatile derived table ran for each outer row](bugs/fixed/sql/volatile-derived-table.md)
 - [The left side of IN was evaluated for each item](bugs/fixed/sql/volatile-in-operand.md)
 - [A quotient did not equal its own window maximum](bugs/fixed/sql/window-quotient-comparison.md)
