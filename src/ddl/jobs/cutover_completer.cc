@@ -102,6 +102,12 @@ bool DelaysCutover(const StatementObjects& objects, const Job& job, const Step& 
   });
 }
 
+bool HoldsRowLocks(const StatementObjects& objects, const catalog::Catalog& catalog) {
+  return std::ranges::any_of(catalog.tables(), [&](const auto& entry) {
+    return objects.has_written_older_version({entry.first, UINT64_MAX});
+  });
+}
+
 }  // namespace
 
 Status RaiseViewBarrier(const catalog::Catalog& catalog, access::DataClient& client) {
@@ -181,7 +187,18 @@ Status CutoverCompleter::CheckCutoverSteps(const catalog::Catalog& catalog,
                        "restarting transaction",
                        job.operation(), job.database(), job.table_name());
     }
-    if (cutover == &job.steps(0)) TL_RETURN_IF_ERROR(PollFence(job));
+    if (cutover != &job.steps(0)) continue;
+    Status status = PollFence(job);
+    if (status.ok()) continue;
+    // The fence can also wait for the transaction's checks of foreign keys, or for a writer that
+    // needs one of its rows. No deadlock detector sees that.
+    if (step_attempts_[{job.id(), job.steps_size()}]->has_timed_out &&
+        HoldsRowLocks(objects, catalog)) {
+      return MakeError(errors::kRetryable,
+                       "{}, and may be waiting for this transaction; try restarting transaction",
+                       GetMessage(status));
+    }
+    return status;
   }
   if (has_cutover) return OkStatus();
   fenced_version_ = catalog.version();
@@ -195,7 +212,11 @@ Status CutoverCompleter::PollFence(const Job& job) {
   if (result && result->ok()) return OkStatus();
   if (entry == nullptr || result) {
     entry = std::make_shared<Attempt>();
-    fibers_.Start([this, job, attempt = entry] { attempt->result = FenceStep(job); });
+    fibers_.Start([this, job, attempt = entry] {
+      io::Timer timer(resources_.environment.loop);
+      timer.Start(kCutoverTimeout, [&] { attempt->has_timed_out = true; });
+      attempt->result = FenceStep(job);
+    });
   }
   const std::string message =
       fmt::format("{} '{}.{}' has not finished", job.operation(), job.database(), job.table_name());

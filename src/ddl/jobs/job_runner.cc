@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -27,6 +28,8 @@ using namespace std::chrono_literals;
 constexpr size_t kConcurrentFenceCount = 4;
 constexpr Duration kMinTableLockTimeout = 100ms;
 constexpr Duration kMaxTableLockTimeout = 20s;
+// The least time for which a job holds its lock while it waits for the transactions of one table.
+constexpr Duration kMinLockedWaitTimeout = 500ms;
 constexpr uint32_t kMaxTakeoverCount = 5;
 constexpr Duration kPersistentErrorTimeout = 15s;
 constexpr Duration kExportRetryDelay = 1s;
@@ -311,8 +314,18 @@ StatusOr<execution::ExclusiveTableLock> JobRunner::LockTables(
         tables, [&](const catalog::Table& table) { return client.WaitForTransactions(table.id); }));
     TL_RETURN_IF_ERROR(CheckTask(job));
     auto lock = execution::ExclusiveTableLock::Acquire(client, *tables[0]->lock, timeout);
-    if (!HasErrorCode(lock.status(), errors::kLockWaitTimeout) &&
-        !access::NeedsRestart(lock.status())) {
+    if (lock.ok()) {
+      // A transaction that has lost its shared lock in a failover stays open in other partitions.
+      // The next fence would wait for it, while it may wait for a statement that the fence delays.
+      std::optional<execution::ExclusiveTableLock> held_lock = *std::move(lock);
+      io::Timer release_timer(resources_.environment.loop);
+      TL_RETURN_IF_ERROR(RunForEachTable(tables, [&](const catalog::Table& table) {
+        release_timer.Start(std::max(timeout, kMinLockedWaitTimeout), [&] { held_lock.reset(); });
+        return client.WaitForTransactions(table.id);
+      }));
+      if (held_lock) return *std::move(held_lock);
+    } else if (!HasErrorCode(lock.status(), errors::kLockWaitTimeout) &&
+               !access::NeedsRestart(lock.status())) {
       return lock;
     }
     io::SleepFiber(timeout);

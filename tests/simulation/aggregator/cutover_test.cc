@@ -175,6 +175,43 @@ TEST_F(CutoverTest, StatementsCompleteTheCutoverIfTheMasterDies) {
   EXPECT_EQ(other->Query("SELECT id FROM events ORDER BY id"), "3;4");
 }
 
+TEST_F(CutoverTest, AWriterThatHasLostItsSharedLockInAFailoverDelaysNoOtherStatement) {
+  // Returns an unused key of the partition `id`.
+  int key = 10;
+  const auto find_key = [&](PartitionId id) {
+    const std::string prefix = fmt::format("Remote partitions={};", id);
+    while (!Query(fmt::format("EXPLAIN SELECT a FROM events WHERE id = {}", ++key))
+                .starts_with(prefix)) {
+      if (key > 1000) return 0;
+    }
+    return key;
+  };
+  const auto make_insertion = [&](PartitionId id) {
+    return fmt::format("INSERT INTO events (id) VALUES ({})", find_key(id));
+  };
+  // The first writer delays the fence of the drain step, and the second one the table lock.
+  const auto first_writer = OpenWriter(make_insertion(1));
+  StartQuery(*administrator_, "TRUNCATE events");
+  const auto second_writer = OpenWriter(make_insertion(1));
+  ASSERT_EQ(first_writer->Query("COMMIT"), "OK");
+  cluster_->RunFor(200ms);
+  const auto late_writer = OpenWriter(make_insertion(0));
+  ASSERT_EQ(late_writer->Query(make_insertion(3)), "OK 1");
+  ASSERT_NE(&cluster_->GetPrimary(0), &cluster_->GetPrimary(1));
+  ASSERT_NE(&cluster_->GetPrimary(0), &cluster_->GetPrimary(3));
+  cluster_->GetPrimary(0).Kill();
+  cluster_->RunFor(3s);
+  ASSERT_EQ(second_writer->Query("COMMIT"), "OK");
+  cluster_->RunFor(200ms);
+
+  Execute("SET innodb_lock_wait_timeout = 3");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM events"), "4");
+  EXPECT_EQ(Query("UPDATE events SET a = 5 WHERE id = 1"), "OK 1");
+  EXPECT_THAT(late_writer->Query("COMMIT"), StartsWith("ERROR 1213"));
+  EXPECT_EQ(administrator_->ReadAnswer(), "OK");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM events"), "0");
+}
+
 TEST_F(CutoverTest, AFullCatalogStillAcceptsADrop) {
   constexpr size_t kMaxCatalogSize = size_t{16} << 20;
   Execute(fmt::format("ALTER TABLE events COMMENT '{}'", std::string(2000, 'x')));
@@ -224,6 +261,17 @@ TEST_F(CutoverTest, AWriterOfTheParentDoesNotWaitForItself) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM orders"), "0");
   EXPECT_EQ(Query("DELETE FROM events WHERE id = 1"), "OK 1");
   EXPECT_THAT(writer->Query("INSERT INTO orders VALUES (3)"), StartsWith("ERROR 1213"));
+  EXPECT_EQ(administrator_->ReadAnswer(), "OK");
+}
+
+TEST_F(CutoverTest, ATransactionThatHasOnlyCheckedTheParentDoesNotDeadlockWithANewChild) {
+  Execute("CREATE TABLE notes (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES events (id))");
+  const auto writer = OpenWriter("INSERT INTO notes VALUES (1)");
+  StartQuery(*administrator_, kCreateChild);
+  ASSERT_EQ(Query("SET innodb_lock_wait_timeout = 5"), "OK");
+  StartQuery(*client_, "INSERT INTO orders VALUES (2)");
+  ASSERT_THAT(writer->Query("INSERT INTO orders VALUES (1)"), StartsWith("ERROR 1213"));
+  EXPECT_EQ(client_->ReadAnswer(), "OK 1");
   EXPECT_EQ(administrator_->ReadAnswer(), "OK");
 }
 
