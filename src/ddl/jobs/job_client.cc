@@ -11,6 +11,7 @@
 #include "ddl/definitions/cutover_steps.h"
 #include "ddl/jobs/sorted_index_build.h"
 #include "ddl/migrations/view_migration.h"
+#include "execution/maintenance/schema_version_check.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -37,6 +38,16 @@ std::vector<TableId> ListChangedTables(const Job& job, const catalog::Catalog& c
   }
   std::erase_if(ids, [&](TableId id) { return catalog.FindTable(id) == nullptr; });
   return ids;
+}
+
+// Returns whether `job` lacks a drain step, so that all statements on its tables would fail until
+// an unavailable partition has returned and raised their fence.
+bool WouldAwaitUnavailablePartition(Job job, const catalog::Catalog& catalog,
+                                    access::DataClient& client) {
+  catalog::CatalogEditor unused_editor(catalog);
+  return AddDrainStep(catalog, unused_editor, job) &&
+         HasErrorCode(client.RaiseTableBarrier({execution::kViewBarrierId, 0}, {}),
+                      errors::kRetryable);
 }
 
 }  // namespace
@@ -119,7 +130,9 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     return id;
   };
   bool may_have_started = false;
-  bool allows_drain = resources_.transport->GetClusterVersion() >= cluster_version::kSafetyFixes;
+  const bool supports_drain =
+      resources_.transport->GetClusterVersion() >= cluster_version::kSafetyFixes;
+  bool allows_drain = supports_drain;
   while (true) {
     TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
                         may_have_started ? WaitForMaster() : store_.Synchronize());
@@ -157,6 +170,11 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
       TL_RETURN_IF_ERROR(status);
       *result = builder.result();
       if (job.steps().empty()) return 0;
+      if (!supports_drain &&
+          WouldAwaitUnavailablePartition(job, *snapshot->catalog, *resources_.data_client)) {
+        store_.WaitForChange(snapshot->catalog->version(), kPollInterval);
+        continue;
+      }
       has_drain = allows_drain && AddDrainStep(*snapshot->catalog, builder.editor(), job);
       const HeldUserLocks& locks = session_.user_locks;
       job.set_connection_id(locks.connection_id);

@@ -78,6 +78,34 @@ class RollingUpgradeTest : public ClusterFixture {
   }
 };
 
+using UnfinalizedClusterTest = ClusterFixture;
+
+TEST_F(UnfinalizedClusterTest, ATruncationDuringTheLossOfAPairLeavesOtherPartitionsUsable) {
+  StartSqlCluster({.cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  SimulatedNode& partner = *cluster_->FindPartner(cluster_->GetLeaf(0));
+  partner.Kill();
+  cluster_->GetLeaf(0).Kill();
+  cluster_->RunFor(5s);
+  const auto count_writable_keys = [&] {
+    int key_count = 0;
+    for (int id = 0; id < 20; ++id) {
+      key_count += Query(fmt::format("REPLACE INTO t VALUES ({})", id)).starts_with("OK");
+    }
+    return key_count;
+  };
+  const int expected_count = count_writable_keys();
+  ASSERT_GT(expected_count, 0);
+  const auto administrator = Connect(0);
+  administrator->SendQuery("TRUNCATE t");
+  cluster_->RunFor(1s);
+  EXPECT_EQ(count_writable_keys(), expected_count);
+  ASSERT_EQ(partner.Start(), OkStatus());
+  ASSERT_EQ(cluster_->GetLeaf(0).Start(), OkStatus());
+  EXPECT_EQ(administrator->ReadAnswer(), "OK");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "0");
+}
+
 TEST_F(RollingUpgradeTest, OnlyFinalizationRaisesTheVersion) {
   ExpectVersions(GetCurrentRelease(), GetOldVersion());
   Execute("FINALIZE UPGRADE");

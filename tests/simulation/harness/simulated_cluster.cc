@@ -61,7 +61,8 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       {.partition_count = options.partition_count,
        .initial_leaf_count =
            options.is_leaf_count_announced ? static_cast<uint32_t>(options.leaf_count) : 0,
-       .catalog_entries = catalog_entries});
+       .catalog_entries = catalog_entries,
+       .cluster_version = options.cluster_version});
   TL_CHECK(status.ok(), "{}", GetMessage(status));
   for (SimulatedNode& node : nodes_) StartNode(node);
   EndExitedProcesses();

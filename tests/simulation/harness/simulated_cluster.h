@@ -49,6 +49,8 @@ struct ClusterOptions {
   bool instruments_calls = false;
   uint64_t witness_log_limit = replication::kDefaultWitnessLogLimit;
   transaction::ClockServerOptions clock_server;
+  // A lower one stands for an upgrade that has not been finalized.
+  ClusterVersion cluster_version = GetCurrentRelease().versions.max;
 };
 
 // Nodes are named "aggregator-0", "leaf-0" and so on; spares are the last leaves. Its functions
