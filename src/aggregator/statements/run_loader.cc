@@ -281,6 +281,7 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     return ddl::LoadSize{total->matched_rows, pipeline.entry_count()};
   };
   const ddl::SessionContext context{
+      .admit_changed_tables = [&session](auto) { return session.CheckServerIsWritable(); },
       .user_locks = session.user_locks().ListLocks(),
       .check_interrupt = [&session] { return session.CheckInterrupt(); }};
   TL_RETURN_IF_ERROR(

@@ -93,6 +93,7 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughStaging(
     return total->matched_rows;
   };
   const ddl::SessionContext context{
+      .admit_changed_tables = [&session](auto) { return session.CheckServerIsWritable(); },
       .user_locks = session.user_locks().ListLocks(),
       .check_interrupt = [&session] { return session.CheckInterrupt(); }};
   TL_RETURN_IF_ERROR(

@@ -64,6 +64,21 @@ TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogLoadsNoFile) {
   EXPECT_THAT(WriteWithStaleCatalog("LOAD DATA LOCAL INFILE 'ids' INTO TABLE t"), IsError(1290));
 }
 
+TEST_F(ReadOnlyTest, AnAggregatorThatPausesBeforeTheJobOfALoadLoadsNoFile) {
+  const std::unique_ptr<TestClient> writer = Connect(1);
+  for (int id = 0; id < 1500000; ++id) local_file_ += fmt::format("{}\n", id);
+  writer->SetLocalFile(local_file_);
+  // The aggregator admits the statement and requests the file, which ReadAnswer() sends.
+  writer->SendQuery("LOAD DATA LOCAL INFILE 'ids' INTO TABLE t");
+  cluster_->RunFor(100ms);
+  cluster_->GetAggregator(1).SetPaused(true);
+  Execute("SET GLOBAL super_read_only = ON");
+  cluster_->GetAggregator(1).SetPaused(false);
+  ExpectHealthy();
+  EXPECT_THAT(writer->ReadAnswer(), IsError(1290));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "0");
+}
+
 TEST_F(ReadOnlyTest, AnAggregatorThatPausesInAStatementChangesNoAccountAfterwards) {
   constexpr std::string_view kCountUsers = "SELECT COUNT(*) FROM mysql.user";
   for (int step = 0; step < 20; ++step) {

@@ -16,5 +16,4 @@ safe, so the statement turns the variable on and fails with error 1213 after abo
 
 **Test.** `ReadOnlyTest`.
 
-**Open.** A `LOAD DATA` that runs as a job compares its version with the barrier only at its admission. If its aggregator pauses after that
-and before the job is submitted, the load can still commit.
+A `LOAD DATA` that runs as a job needed [a further fix](load-after-read-only.md).
