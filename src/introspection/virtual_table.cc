@@ -106,7 +106,8 @@ bool MetadataSource::IsListed(std::string_view database, std::string_view table)
   }
   return IsInformationSchema(database) ||
          (database == "mysql" && table.empty() && session_.ListsMysqlDatabase()) ||
-         (!ddl::IsInternalName(database) && session_.IsVisible(database, table));
+         (!ddl::IsInternalName(database) && !ddl::IsInternalName(table) &&
+          session_.IsVisible(database, table));
 }
 
 const catalog::Database* MetadataSource::FindDatabase(std::string_view name) const {

@@ -11,6 +11,7 @@
 #include "aggregator/replication/binary_log.h"
 #include "archive/settings.h"
 #include "base/errors.h"
+#include "ddl/names.h"
 #include "introspection/information_schema.h"
 #include "mysql/constants.h"
 #include "mysql/response.h"
@@ -357,6 +358,12 @@ StatusOr<Value> Session::GetSystemVariable(sql::VariableScope scope, std::string
 }
 
 Status Session::CheckVisible(const sql::TableName& name) const {
+  // RESTORE fills such a table, and assumes that nothing else writes it.
+  if ((ddl::IsInternalName(name.database) || ddl::IsInternalName(name.name)) &&
+      metadata_->catalog->FindTemporaryTable(name.database, name.name) == nullptr) {
+    return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", name.database,
+                     name.name);
+  }
   if (IsVisible(*account_, name.database, name.name) ||
       introspection::IsInformationSchema(name.database) ||
       introspection::FindVirtualTable(name.database, name.name) != nullptr) {

@@ -217,5 +217,26 @@ TEST_F(StoredDefinitionTest, TheNameOfATableThatIsBeingRestoredIsTaken) {
   }
 }
 
+TEST_F(StoredDefinitionTest, ATableThatIsBeingRestoredIsNotListed) {
+  Execute("CREATE TABLE orders (id INT PRIMARY KEY)");
+  EditTables([](catalog::Table& table) { table.name = ddl::MakeInternalName(table.name); });
+  Execute("CREATE TABLE other (id INT PRIMARY KEY)");
+  EXPECT_EQ(Query("SHOW TABLES"), "other");
+  EXPECT_EQ(Query("SELECT table_name FROM information_schema.columns WHERE table_schema = 'shop'"),
+            "other");
+}
+
+TEST_F(StoredDefinitionTest, ATableThatIsBeingRestoredAcceptsNoStatement) {
+  Execute("CREATE TABLE orders (id INT PRIMARY KEY)");
+  EditTables([](catalog::Table& table) { table.name = ddl::MakeInternalName(table.name); });
+  Execute("CREATE TABLE other (id INT PRIMARY KEY)");
+  client_->SetLocalFile("2\n");
+  for (const char* text :
+       {"INSERT INTO `orders ` VALUES (1)", "DELETE FROM `orders `", "SELECT * FROM `orders `",
+        "LOAD DATA LOCAL INFILE 'ids' INTO TABLE `orders `"}) {
+    EXPECT_THAT(Query(text), testing::StartsWith("ERROR 1146")) << text;
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
