@@ -14,6 +14,9 @@
 namespace twinleaf::replication {
 namespace {
 
+// A saved copy leaves this much disk space to the log and the row store, or its own size if less.
+constexpr uint64_t kMinFreeSize = uint64_t{32} << 20;
+
 class ArchiveWriter {
  public:
   ArchiveWriter(const ShardContext& context, const PartitionLog& log, bool is_compressed)
@@ -60,11 +63,11 @@ uint64_t GetMaxUncompressedSize(const ShardContext& context) {
   return context.store->GetFreeDiskSize() / 2 / std::max<uint64_t>(copy_count, 1);
 }
 
-// Fails with errors::kNoSpaceForCopy, after removing the file, once that exceeds `max_size` or the
-// space that remains for the row store.
+// Fails with errors::kNoSpaceForCopy, after removing the file, once that exceeds `max_size` or
+// leaves too little space; see kMinFreeSize.
 void WriteRemainingChunks(ShardContext* context, const std::shared_ptr<ArchiveWriter>& writer,
                           uint64_t max_size, StatusCallback callback) {
-  max_size = std::min(max_size, context->store->GetFreeDiskSize());
+  max_size = LimitSavedCopySize(max_size, context->store->GetFreeDiskSize());
   context->blocking_tasks->Run(
       [writer, max_size] {
         Status status = writer->file().size() < max_size
@@ -92,6 +95,10 @@ void WriteArchive(ShardContext* context, const PartitionLog& log, bool is_compre
 }
 
 }  // namespace
+
+uint64_t LimitSavedCopySize(uint64_t max_size, uint64_t free_size) {
+  return free_size < kMinFreeSize ? std::min(max_size, free_size) : max_size;
+}
 
 void ArchiveCopy(ShardContext* context, const PartitionLog& log, StatusCallback callback) {
   WriteArchive(context, log, /*is_compressed=*/false,

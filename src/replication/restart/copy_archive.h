@@ -11,6 +11,9 @@ namespace twinleaf::replication {
 // docs/internals/replication.md specifies the format.
 void ArchiveCopy(ShardContext* context, const PartitionLog& log, StatusCallback callback);
 
+// Returns `max_size`, the limit of an unfinished saved copy, lowered if `free_size` bytes are few.
+uint64_t LimitSavedCopySize(uint64_t max_size, uint64_t free_size);
+
 }  // namespace twinleaf::replication
 
 #endif  // TWINLEAF_REPLICATION_RESTART_COPY_ARCHIVE_H_

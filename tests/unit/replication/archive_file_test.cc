@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "replication/restart/copy_archive.h"
 #include "tests/support/simulated_io/memory_table_disk.h"
 
 namespace twinleaf::replication {
@@ -30,6 +31,17 @@ TEST(ArchiveFileTest, CompressedFileDecompressesToTheUncompressedOne) {
   EXPECT_EQ(ZSTD_decompress(bytes.data(), bytes.size(), compressed.data(), compressed.size()),
             expected.size());
   EXPECT_TRUE(bytes == expected);
+}
+
+TEST(SavedCopySizeTest, FileCanTakeMostOfTheFreeSpace) {
+  constexpr uint64_t kFreeSize = uint64_t{1} << 30;
+  uint64_t size = 0;
+  for (uint64_t max_size = UINT64_MAX;; size += 1 << 20) {
+    max_size = LimitSavedCopySize(max_size, kFreeSize - size);
+    if (size >= max_size) break;
+  }
+  EXPECT_GT(size, kFreeSize / 10 * 9);
+  EXPECT_LT(size, kFreeSize - (16 << 20));
 }
 
 }  // namespace
