@@ -3,8 +3,10 @@
 import random
 
 import pymysql
+import pytest
 
 from tests.cluster.harness import HOST, REPOSITORY_DIRECTORY, query, run_program
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 DEFINITIONS = {
     "r": "CREATE REFERENCE TABLE r (id INT PRIMARY KEY)",
@@ -103,3 +105,30 @@ def test_dump_of_all_databases_has_all_rows(start_cluster, mysql_port):
                     "mysql", "--no-defaults", f"-h{HOST}", "-uroot", f"-P{port}", input=dump
                 )
                 assert query(target, "SELECT * FROM billing.t, shop.t") == [databases]
+
+
+@known_bug("journal/bugs/open/dump-refused-by-mysql.md")
+@pytest.mark.parametrize(
+    ("statements", "error_number"),
+    [
+        (["CREATE TABLE t (code CHAR(9), short CHAR(9) AS (TRIM(LEADING '0' FROM code)))"], 1582),
+        ([f"CREATE VIEW v AS SELECT {' + '.join(['1'] * 20)}"], 1166),
+        (
+            ["CREATE TABLE t (a INT, CONSTRAINT positive CHECK (a > 0))", "CREATE TABLE u LIKE t"],
+            3822,
+        ),
+    ],
+    ids=["trim", "long-view-item", "copied-check"],
+)
+def test_mysql_accepts_the_definitions_of_a_dump(
+    cluster, connection, database, mysql_port, statements, error_number
+):
+    for statement in statements:
+        query(connection, statement)
+    options = ["--no-defaults", f"-h{HOST}", "-uroot"]
+    dump = run_program("mysqldump", *options, f"-P{cluster.mysql_ports[0]}", "-B", database)
+    try:
+        run_program("mysql", *options, f"-P{mysql_port}", input=dump)
+    except RuntimeError as error:
+        assert_known_bug_fixed(f"ERROR {error_number} " not in str(error), str(error))
+        raise

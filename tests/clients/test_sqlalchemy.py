@@ -6,7 +6,8 @@ from alembic.migration import MigrationContext
 from alembic.operations import Operations
 from sqlalchemy import orm
 
-from tests.cluster.harness import HOST
+from tests.cluster.harness import HOST, query
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 Base = orm.declarative_base()
 
@@ -81,3 +82,12 @@ def test_reflection_after_a_migration(engine, login):
     assert (key["referred_table"], key["options"]) == ("customers", {"ondelete": "CASCADE"})
     assert inspector.get_unique_constraints("customers")[0]["column_names"] == ["email"]
     assert "ix_orders_state" in [index["name"] for index in inspector.get_indexes("orders")]
+
+
+@known_bug("journal/bugs/open/global-index-is-not-reflected.md")
+@pytest.mark.filterwarnings("ignore:Unknown schema content")
+@pytest.mark.parametrize("engine", ["pymysql"], indirect=True)
+def test_global_index_is_reflected(engine, connection):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, code INT, GLOBAL KEY by_code (code))")
+    names = [index["name"] for index in sa.inspect(engine).get_indexes("t")]
+    assert_known_bug_fixed(names == ["by_code"], f"the reflected indexes are {names}")

@@ -6,6 +6,7 @@ import pytest
 
 from tests.cluster.harness import query
 from tests.differential.outcome import connect, execute
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 # No prefix of a search starts two of them: MySQL's count of such words depends on its cache.
 WORDS = (
@@ -105,3 +106,27 @@ def test_word_characters_equal_those_of_mysql(mysql_port, cluster):
     statements = ["SELECT id FROM d WHERE MATCH (a, b) AGAINST ('right')"]
     ports = [mysql_port, cluster.mysql_ports[0]]
     assert not find_differences(ports, "utf8mb4_0900_ai_ci", rows, statements)
+
+
+@pytest.mark.parametrize(
+    ("collation", "search"),
+    [
+        pytest.param(
+            "utf8mb4_0900_ai_ci",
+            "+oak >(pine)",
+            marks=known_bug("journal/bugs/open/fulltext-group-order.md"),
+        ),
+        pytest.param(
+            "utf8mb4_0900_as_ci",
+            "mul*",
+            marks=known_bug("journal/bugs/open/fulltext-prefix-ignores-accents.md"),
+        ),
+    ],
+)
+def test_boolean_search_finds_the_rows_of_mysql(mysql_port, cluster, collation, search):
+    texts = ["oak", "pine", "oak pine", "müller", "muller"]
+    rows = [(row_id, (text, "")) for row_id, text in enumerate(texts)]
+    statements = [f"SELECT id FROM d WHERE MATCH (a, b) AGAINST ('{search}' IN BOOLEAN MODE)"]
+    ports = [mysql_port, cluster.mysql_ports[0]]
+    differences = find_differences(ports, collation, rows, statements)
+    assert_known_bug_fixed(not differences, f"the rows differ: {differences}")

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.cluster.binary_log.replica import run_gtid_server
+from tests.cluster.binary_log.replica import follow_server, get_position, run_gtid_server
 from tests.cluster.harness import query
 from tests.conftest import FIRST_PORT, run_cluster
 from tests.differential.reference import MYSQLD
@@ -22,3 +22,15 @@ def mysql():
         pytest.skip(f"needs MySQL 8.4 at {MYSQLD}")
     with run_gtid_server(FIRST_PORT + 898) as connection:
         yield connection
+
+
+@pytest.fixture
+def source(mysql, connection, database):
+    """A connection to `database` in a MySQL server that the cluster follows."""
+    query(mysql, f"CREATE DATABASE {database} CHARACTER SET utf8mb4")
+    mysql.select_db(database)
+    query(connection, "SET GLOBAL gtid_purged = %s", "+" + get_position(mysql)[2])
+    follow_server(connection, mysql, "")
+    yield mysql
+    query(connection, "STOP REPLICA")
+    query(connection, "RESET REPLICA ALL")

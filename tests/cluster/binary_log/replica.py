@@ -55,6 +55,24 @@ def follow_cluster(replica: pymysql.Connection, cluster: Cluster, aggregator_ind
     query(replica, "START REPLICA")
 
 
+def follow_server(connection: pymysql.Connection, source: pymysql.Connection, channel: str) -> None:
+    query(source, "CREATE USER IF NOT EXISTS reader IDENTIFIED BY 'pass word'")
+    query(source, "GRANT REPLICATION SLAVE ON *.* TO reader")
+    query(
+        connection,
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_USER = 'reader',"
+        " SOURCE_PASSWORD = 'pass word', SOURCE_SSL = 1, SOURCE_AUTO_POSITION = 1 FOR CHANNEL %s",
+        (HOST, source.port, channel),
+    )
+    query(connection, "START REPLICA FOR CHANNEL %s", channel)
+
+
+def run_with_setting(server: pymysql.Connection, setting: str, statement: str) -> None:
+    with pymysql.connect(host=HOST, port=server.port, user="root", autocommit=True) as session:
+        query(session, f"SET {setting}")
+        query(session, statement)
+
+
 def wait_for_replica(
     replica: pymysql.Connection, source: pymysql.Connection, channel: str = ""
 ) -> None:

@@ -11,9 +11,11 @@ import pytest
 from tests.cluster.binary_log.replica import (
     assert_equal_rows,
     follow_cluster,
+    follow_server,
     get_position,
     get_status_row,
     run_gtid_server,
+    run_with_setting,
     wait_for_replica,
 )
 from tests.cluster.binary_log.test_mysql_replica import (
@@ -34,42 +36,12 @@ SHARD_TABLES = [
 CASCADING_KEY = "FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"
 
 
-def follow_server(connection, source, channel):
-    query(source, "CREATE USER IF NOT EXISTS reader IDENTIFIED BY 'pass word'")
-    query(source, "GRANT REPLICATION SLAVE ON *.* TO reader")
-    query(
-        connection,
-        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_USER = 'reader',"
-        " SOURCE_PASSWORD = 'pass word', SOURCE_SSL = 1, SOURCE_AUTO_POSITION = 1 FOR CHANNEL %s",
-        (HOST, source.port, channel),
-    )
-    query(connection, "START REPLICA FOR CHANNEL %s", channel)
-
-
 def get_checksums(connection, *tables):
     return [int(value) for _, value in query(connection, f"CHECKSUM TABLE {', '.join(tables)}")]
 
 
 def count_status_updates(connection):
     return query(connection, "SELECT update_count FROM twinleaf_replication.channels")[0][0]
-
-
-def run_with_setting(server, setting, statement):
-    with pymysql.connect(host=HOST, port=server.port, user="root", autocommit=True) as session:
-        query(session, f"SET {setting}")
-        query(session, statement)
-
-
-@pytest.fixture
-def source(mysql, connection, database):
-    """A connection to `database` in a MySQL server that the cluster follows."""
-    query(mysql, f"CREATE DATABASE {database} CHARACTER SET utf8mb4")
-    mysql.select_db(database)
-    query(connection, "SET GLOBAL gtid_purged = %s", "+" + get_position(mysql)[2])
-    follow_server(connection, mysql, "")
-    yield mysql
-    query(connection, "STOP REPLICA")
-    query(connection, "RESET REPLICA ALL")
 
 
 def test_all_types_and_schema_changes(source, connection, database):

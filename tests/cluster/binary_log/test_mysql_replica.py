@@ -2,7 +2,7 @@
 
 import json
 import re
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pymysql
 import pytest
@@ -12,11 +12,14 @@ from tests.cluster.binary_log.replica import (
     assert_equal_rows,
     follow_cluster,
     get_position,
+    get_status_row,
     run_gtid_server,
     wait_for_replica,
 )
 from tests.cluster.harness import query
+from tests.cluster.recovery.test_multiple_failures import get_error_number
 from tests.conftest import FIRST_PORT
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 LARGE_DOCUMENT = json.dumps({"long": "x" * 70_000, "numbers": [1, -70_000, 2**40], "flag": True})
 VALUES_BY_TYPE = {
@@ -349,3 +352,54 @@ def test_replica_of_an_earlier_log_is_refused(start_cluster):
         follow_cluster(replica, cluster, 0)
         query(connection, "CREATE DATABASE after_snapshot")
         wait_for_replica(replica, connection)
+
+
+@known_bug("journal/bugs/open/added-default-differs-on-replica.md", is_deterministic=False)
+def test_added_default_beside_updates_of_its_input(cluster, connection, database, replica):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+    query(connection, f"INSERT INTO t VALUES {', '.join(f'({n}, 0)' for n in range(500))}")
+    with cluster.connect(database=database) as session, ThreadPoolExecutor() as pool:
+        change = pool.submit(query, session, "ALTER TABLE t ADD doubled INT DEFAULT (price * 2)")
+        for row_id in range(500):
+            query(connection, "BEGIN")
+            get_error_number(connection, f"UPDATE t SET price = 1 WHERE id = {row_id}")
+            # The open transaction delays each step of the job.
+            is_done = bool(wait([change], timeout=0.02).done)
+            get_error_number(connection, "COMMIT")
+            if is_done:
+                break
+        change.result()
+    wait_for_replica(replica, connection)
+    sql = f"SELECT SUM(doubled) FROM {database}.t"
+    expected, actual = query(connection, sql), query(replica, sql)
+    assert_known_bug_fixed(actual == expected, f"the replica has {actual} instead of {expected}")
+
+
+@known_bug("journal/bugs/open/binary-log-schema-statements.md")
+@pytest.mark.parametrize(
+    ("change", "error_number"),
+    [
+        ("ALTER TABLE parent RENAME COLUMN id TO code", 3734),
+        ("ALTER TABLE parent ADD FULLTEXT (title), ADD FULLTEXT (body)", 1795),
+    ],
+    ids=["referenced-column", "two-fulltext-indexes"],
+)
+def test_replica_accepts_the_logged_change(connection, replica, change, error_number):
+    query(connection, "CREATE TABLE child (id INT PRIMARY KEY)")
+    query(connection, "CREATE TABLE parent (id INT PRIMARY KEY, title TEXT, body TEXT)")
+    query(connection, "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent (id)")
+    wait_for_replica(replica, connection)
+    query(connection, change)
+    try:
+        wait_for_replica(replica, connection)
+    except AssertionError:
+        number = get_status_row(replica, "SHOW REPLICA STATUS")["Last_SQL_Errno"]
+        # The other tests need the replica to skip the change.
+        query(replica, "STOP REPLICA")
+        missing = "GTID_SUBTRACT(%s, @@gtid_executed)"
+        query(
+            replica, f"SET GLOBAL gtid_purged = CONCAT('+', {missing})", get_position(connection)[2]
+        )
+        query(replica, "START REPLICA")
+        assert_known_bug_fixed(number != error_number, f"the replica stops with error {number}")
+        raise

@@ -9,6 +9,7 @@ import pymysql
 
 from tests.cluster.harness import BUILD_DIRECTORY, HOST, TWINLEAF, query, run_program, wait_until
 from tests.conftest import FIRST_PORT
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 MYSQL_PORT = FIRST_PORT + 100
 SEED_ADDRESS = f"{HOST}:{MYSQL_PORT + 1}"
@@ -69,3 +70,11 @@ def test_racks_that_join_in_turn_end_balanced_with_partners_apart():
         )
         domains = {name: domain for name, _, domain in leaves}
         assert all(domains[partner] != domain for _, partner, domain in leaves)
+
+
+@known_bug("journal/bugs/open/configuration-is-not-toml.md")
+def test_string_of_the_configuration_can_have_a_number_sign(tmp_path):
+    (tmp_path / "twinleaf.toml").write_text('[init]\ndata-dir = "data#1"\n')
+    run_program(TWINLEAF, "--config=twinleaf.toml", "init", "--partitions=2", cwd=tmp_path)
+    names = [path.name for path in tmp_path.iterdir() if path.is_dir()]
+    assert_known_bug_fixed(names == ["data#1"], f"the data directory is {names}")

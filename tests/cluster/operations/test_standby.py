@@ -5,7 +5,8 @@ import urllib.request
 
 from tests.cluster.harness import HOST, Marketplace, query, wait_until
 from tests.cluster.s3_server import BUCKET
-from tests.cluster.standby import lose_region
+from tests.cluster.standby import lose_region, wait_until_applied
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ARCHIVE = f"s3://{BUCKET}/log"
 
@@ -34,3 +35,17 @@ def test_promoted_standby_has_a_consistent_state_of_a_failing_source(s3_server, 
     wait_until(lambda: read_lag_metric(standby) == 0, "the end of the lag metric")
     with standby.connect() as connection:
         assert query(connection, checksum) == expected_checksum
+
+
+@known_bug("journal/bugs/open/promotion-drops-global-variables.md")
+def test_promoted_standby_has_the_archive_expiry_of_its_source(s3_server, start_cluster):
+    clusters = [start_cluster(aggregators=1, leaves=2, partitions=2) for _ in range(2)]
+    with clusters[0].connect() as source, clusters[1].connect() as standby:
+        query(source, "SET GLOBAL log_archive_expire_seconds = 0")
+        query(source, f"SET GLOBAL log_archive = '{ARCHIVE}'")
+        wait_until(lambda: query(source, "SHOW LOG ARCHIVE"), "the archive")
+        query(standby, f"START STANDBY FROM '{ARCHIVE}'")
+        wait_until_applied(standby)
+        query(standby, "PROMOTE STANDBY")
+        [(seconds,)] = query(standby, "SELECT @@GLOBAL.log_archive_expire_seconds")
+    assert_known_bug_fixed(seconds == 0, f"log_archive_expire_seconds is {seconds} instead of 0")

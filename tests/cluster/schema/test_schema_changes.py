@@ -5,10 +5,12 @@ import itertools
 import os
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 import pytest
+from pymysql.constants import ER
 
 from tests.cluster.harness import (
     RETRYABLE_ERROR,
@@ -17,6 +19,7 @@ from tests.cluster.harness import (
     query,
     wait_until,
 )
+from tests.cluster.recovery.test_multiple_failures import get_error_number
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=30", "--duration=600")
@@ -384,3 +387,52 @@ def test_insert_may_omit_a_column_that_gets_not_null_and_a_default(cluster, data
             query(connection, "INSERT INTO t (id) VALUES (2)")
         except pymysql.MySQLError as error:
             assert error.args[0] == RETRYABLE_ERROR
+
+
+@known_bug("journal/bugs/open/alter-with-rename-is-not-atomic.md", is_deterministic=False)
+def test_change_with_a_taken_new_name_has_no_effect(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
+    errors = [ER.TABLE_EXISTS_ERROR]
+    with (
+        ThreadPoolExecutor() as pool,
+        cluster.connect() as connection,
+        cluster.connect() as session,
+        cluster.connect() as writer,
+    ):
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "USE shop")
+        query(connection, "CREATE TABLE t (id INT PRIMARY KEY, a INT)")
+        query(writer, "BEGIN")
+        query(writer, "INSERT INTO shop.t VALUES (1, 1)")
+        change = pool.submit(
+            get_error_number, session, "ALTER TABLE shop.t DROP a, RENAME TO shop.u", errors
+        )
+        wait_until(lambda: query(connection, LAST_JOB)[0][1] == "running", "the job")
+        get_error_number(connection, "CREATE TABLE shop.u (id INT PRIMARY KEY)", errors)
+        query(writer, "COMMIT")
+        is_atomic = not change.result() or query(connection, "SELECT * FROM shop.t") == [(1, 1)]
+    assert_known_bug_fixed(is_atomic, "the statement has failed, but the column is dropped")
+
+
+@known_bug("journal/bugs/open/replicas-differ-during-index-build.md", is_deterministic=False)
+def test_copies_are_equal_during_an_index_build(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "USE shop")
+        create_large_table(connection, 1 << 15)
+    deadline = time.monotonic() + 4
+
+    def repeat_statements(*statements):
+        rows = []
+        with cluster.connect(database="shop") as session:
+            while time.monotonic() < deadline:
+                for statement in statements:
+                    rows += query(session, statement)
+        return rows
+
+    with ThreadPoolExecutor() as pool:
+        checks = [pool.submit(repeat_statements, "CHECK REPLICAS") for _ in range(3)]
+        repeat_statements("ALTER TABLE t ADD KEY (a)", "ALTER TABLE t DROP KEY a")
+        results = {row[1] for check in checks for row in check.result()}
+    assert_known_bug_fixed("different" not in results, "CHECK REPLICAS reports different copies")
