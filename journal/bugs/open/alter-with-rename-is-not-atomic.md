@@ -7,4 +7,5 @@ the column is gone.
 
 **Cause,** from reading the code. The statement is two jobs, and the first does not reserve the name.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_change_with_a_taken_new_name_has_no_effect` in `tests/cluster/schema/test_schema_changes.py` is expected to
+fail.

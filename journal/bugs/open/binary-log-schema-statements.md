@@ -17,4 +17,5 @@
 It alters a child's key before its parent, omits an index whose text is unchanged, adds a computed column as nullable, and does
 not check MySQL's limits.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_replica_accepts_the_logged_change` in `tests/cluster/binary_log/test_mysql_replica.py` is expected to fail. It
+covers the renamed column and the full-text indexes.

@@ -7,4 +7,4 @@
 
 **Cause,** from reading the code. `RowWriter::Cascade` and `ChildLookup::FindRows` keep all children of a parent in one vector.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_large_cascade_spills` in `tests/cluster/limits/test_memory_limit.py` is expected to fail.

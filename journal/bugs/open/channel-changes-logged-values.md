@@ -8,4 +8,5 @@
 **Cause,** from reading the code. `JsonReader::ReadScalar` writes bare literals, `RowApplier::FlushTable` turns an update into
 an insertion, and `ApplyChange` uses `IGNORE` for an invalid `ENUM` value.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_channel_stores_the_logged_value` in `tests/cluster/binary_log/test_channel_differences.py` is expected to fail.
+It does not cover the invalid date.

@@ -9,4 +9,5 @@ clause in `/*!80400 ... */`. The channel showed no error.
 **Cause,** from reading the code. `SourceStatement` lists the settings that it refuses, and accepts all others. `ReadSettings`
 also returns at the first unknown variable.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_schema_change_gives_the_values_of_the_source` in `tests/cluster/binary_log/test_channel_differences.py` is
+expected to fail. It covers the locale and the padding.

@@ -7,4 +7,4 @@
 **Cause,** from reading the code. `BeginBatch` stores the lag inside the transaction that it applies, and `ApplyWhile` stores 0
 after a slow batch.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_blocked_channel_reports_its_lag` in `tests/cluster/binary_log/test_channel_differences.py` is expected to fail.

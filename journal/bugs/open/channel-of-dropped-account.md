@@ -9,4 +9,6 @@ that name.
 **Cause,** from reading the code. `RunConnection` and `ShowReplicaStatus` use the channel's account for the table of applied
 GTIDs, and a denial becomes an endless retry. A promotion keeps the standby's account, whose id differs.
 
-**Test.** No test shows this bug yet.
+**Test.**
+`test_status_is_shown_without_the_account_that_started_the_channel` in `tests/cluster/binary_log/test_channel_differences.py` is
+expected to fail.

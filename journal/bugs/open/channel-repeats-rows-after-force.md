@@ -7,6 +7,7 @@ from the older GTIDs, and 62 to 76 rows of a table without a primary key existed
 
 **Cause,** from reading the code. `ChannelApplier::ApplyWhile` trusts `ReadAppliedGtids`. Unlike the binary log and table locks,
 it does not compare `SumLossEpochs`. If the rows are lost and the GTIDs survive, the channel skips those rows for the same
-reason, which was not run.
+reason.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_channel_neither_repeats_nor_skips_rows_after_force` in `tests/cluster/binary_log/test_channel_differences.py` is
+expected to fail.

@@ -8,4 +8,5 @@ MiB. A document of depth 100 stops a channel at any limit. A client can insert b
 **Cause,** from reading the code. `JsonReader` turns a document into nested calls of `JSON_OBJECT` and `JSON_ARRAY`, and wraps
 it in one more array.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_channel_continues_after_an_ordinary_statement` in `tests/cluster/binary_log/test_channel_differences.py` is
+expected to fail. It covers only the depth.

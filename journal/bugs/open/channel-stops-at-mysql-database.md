@@ -7,4 +7,5 @@ channel, although the manual says that it omits that database.
 
 **Cause,** from reading the code. `ChannelApplier::AddEvent` filters only row events.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_channel_continues_after_an_ordinary_statement` in `tests/cluster/binary_log/test_channel_differences.py` is
+expected to fail.

@@ -8,4 +8,4 @@ columns of a fixed size.
 **Cause,** from reading the code. `TableChecksum` skips hidden columns, whereas MySQL includes those of expressions. It also
 ignores the row format, on which MySQL's bytes for `NULL` flags depend.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_result_equals_that_of_mysql` in `tests/differential/test_open_differences.py` is expected to fail.

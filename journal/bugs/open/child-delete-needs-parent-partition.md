@@ -8,4 +8,4 @@
 **Cause,** from reading the code. The index of a foreign key has a lookup index by default. Its entry is in the parent's
 partition, and is deleted in the same transaction.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_child_is_deleted_without_its_parent` in `tests/cluster/recovery/test_lost_pair.py` is expected to fail.

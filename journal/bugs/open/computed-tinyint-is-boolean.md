@@ -8,4 +8,5 @@ or that passes through `FIRST_VALUE`, `ANY_VALUE` or a recursive common table. W
 **Cause,** from reading the code. The display width 1 is removed only in special cases, and `mysql::DescribeColumn` sends it for
 all other results.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_computed_result_lacks_the_display_width_of_a_boolean` in `tests/differential/test_open_differences.py` is
+expected to fail.

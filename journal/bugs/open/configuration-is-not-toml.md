@@ -9,4 +9,5 @@ refused. `json-log` under `[aggregator]` also applies to the leaf.
 **Cause,** from reading the code. `main.cc` uses the line-based parser of CLI11, and both roles' `json-log` options set one
 variable.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_string_of_the_configuration_can_have_a_number_sign` in `tests/cluster/operations/test_deployment.py` is expected
+to fail.

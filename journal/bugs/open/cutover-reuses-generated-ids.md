@@ -8,4 +8,5 @@ of their ids again.
 **Cause,** from reading the code. `RowApplier::AddNetChange` cancels an insertion against a later transaction's deletion, so the
 id never raises the table's `AUTO_INCREMENT`.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_ids_of_deleted_rows_are_not_generated_again` in `tests/cluster/binary_log/test_channel_differences.py` is
+expected to fail.

@@ -9,4 +9,4 @@ another collation can then get error 1267, or another result than in MySQL.
 **Cause,** from reading the code. The binder gives the connection's collation only to the results of some calls. Stored
 definitions keep the default, because their keys are encoded in it.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_result_equals_that_of_mysql` in `tests/differential/test_open_differences.py` is expected to fail.

@@ -8,4 +8,5 @@
 **Cause,** from reading the code. Both statements store the default level as if the client had chosen READ COMMITTED, which
 turns those locks off.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_summary_locks_its_source_with_the_default_isolation_level` in `tests/cluster/transactions/test_locking.py` is
+expected to fail.

@@ -13,4 +13,6 @@
 **Cause,** from reading the code. `WriteArguments` prints the parser's internal names, and `ListTableElements` prints a check
 without `default_introducer`. `CopyTable` generates no new names, and `ValidateKeys` omits referenced keys.
 
-**Test.** No test shows this bug yet.
+**Test.**
+`test_mysql_accepts_the_definitions_of_a_dump` in `tests/clients/test_portable_dump.py` is expected to fail. It does not cover `MEMBER
+OF`, the introducers or the foreign key.

@@ -8,4 +8,5 @@ ends at the first zero byte. MySQL escapes the bytes.
 **Cause,** from reading the code. `IndexCodec::FormatDuplicateMessage` copies the bytes. So do the messages for an incorrect
 decimal or date and of `UUID_TO_BIN`, and `MakeSyntaxError` can cut a character.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_duplicate_of_a_binary_key_is_escaped_in_the_message` in `tests/differential/test_open_differences.py` is
+expected to fail.

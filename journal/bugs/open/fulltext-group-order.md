@@ -12,4 +12,4 @@ differences in 9,600 searches. InnoDB also skips the count of a word while the r
 another score, and `+(word)` matches nothing there if the word has over 84 characters. Commit 77f69663 removed such groups from
 the generator of `tests/differential/test_fulltext.py`, and a fix must restore them.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_boolean_search_finds_the_rows_of_mysql` in `tests/differential/test_fulltext.py` is expected to fail.

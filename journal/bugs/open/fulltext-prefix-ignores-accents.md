@@ -8,4 +8,4 @@ the two apart.
 **Cause,** from reading the code. `AppendPrefixKey` has only primary weights, and `DocumentMatcher::CompareWord` tests nothing
 more.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_boolean_search_finds_the_rows_of_mysql` in `tests/differential/test_fulltext.py` is expected to fail.

@@ -7,4 +7,4 @@
 **Cause,** from reading the code. `FormatIndex` prints the comment with `GLOBAL` before `KEY`, where SQLAlchemy's parser expects
 none.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_global_index_is_reflected` in `tests/clients/test_sqlalchemy.py` is expected to fail.

@@ -7,4 +7,5 @@
 
 **Cause,** from reading the code. The callback in `FindLastGtidNumber` only yields, and omits `Session::CheckInterrupt`.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_read_of_gtid_executed_obeys_max_execution_time` in `tests/cluster/recovery/test_lost_pair.py` is expected to
+fail.

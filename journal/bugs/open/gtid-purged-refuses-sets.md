@@ -8,4 +8,5 @@ also refuses the dump that brings the 82nd server UUID.
 **Cause,** from reading the code. `GtidSet::Parse` knows no tags. The limit of 4,096 bytes for a global variable applies to
 `gtid_purged`, which only grows.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_gtid_purged_accepts_a_set_of_mysql` in `tests/cluster/binary_log/test_channel_differences.py` is expected to
+fail.

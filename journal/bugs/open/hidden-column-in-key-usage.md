@@ -7,4 +7,4 @@ MySQL omits that part of the key.
 
 **Cause,** from reading the code. `GenerateKeyColumnUsage` does not skip hidden columns.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_result_equals_that_of_mysql` in `tests/differential/test_open_differences.py` is expected to fail.

@@ -9,4 +9,4 @@ voters.
 **Cause,** from reading the code. `failure_domains.cc` counts only partitions with exactly one holder. It reads only the cluster
 map, which nobody updates without a master.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_cluster_is_not_said_to_survive_every_loss` in `tests/cluster/recovery/test_lost_pair.py` is expected to fail.

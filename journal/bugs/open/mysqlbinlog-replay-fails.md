@@ -6,4 +6,5 @@
 
 **Cause,** from reading the code. `WriteEvent` never sets the header flag 0x8, with which MySQL suppresses that line.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_output_of_mysqlbinlog_uses_no_database_before_its_creation` in `tests/cluster/binary_log/test_positions.py` is
+expected to fail.

@@ -8,4 +8,5 @@ defaults. An expiry of 0, which keeps everything, becomes a week, so the new arc
 **Cause,** from reading the code. `AdoptSourceCatalog` skips the entry `log_archive`, which also holds the expiry. The other two
 are settings of the cluster map, which a recovery point lacks.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_promoted_standby_has_the_archive_expiry_of_its_source` in `tests/cluster/operations/test_standby.py` is expected
+to fail.

@@ -7,4 +7,5 @@ gets error 1213. The same read under SERIALIZABLE uses a healthy copy.
 
 **Cause,** from reading the code. `FindTargets` calls `ChooseReferenceCopy(0)` instead of `ChooseAvailablePartition()`.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_shared_lock_of_a_reference_table_uses_a_healthy_copy` in `tests/cluster/recovery/test_lost_pair.py` is expected
+to fail.

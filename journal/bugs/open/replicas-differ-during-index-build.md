@@ -8,4 +8,4 @@ saved the partition to `diverged/`, and a later check said `equal`.
 **Cause,** from reading the code. While an ingestion is pending, the store has a part of its record, but the position does not.
 `HasIngestionMarker` knows only a marker that an index build never writes.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_copies_are_equal_during_an_index_build` in `tests/cluster/schema/test_schema_changes.py` is expected to fail.

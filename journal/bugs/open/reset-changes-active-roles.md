@@ -8,4 +8,5 @@ active roles. The session gains nothing that it could not activate itself.
 **Cause,** from reading the code. For `kResetConnection`, `ClientConnection::RunCommand` passes only the identity and the
 database to the new `Session`.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_reset_of_a_connection_keeps_the_active_roles` in `tests/differential/test_open_differences.py` is expected to
+fail.

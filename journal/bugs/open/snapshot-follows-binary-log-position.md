@@ -9,4 +9,5 @@ snapshot then has later rows, which also arrive from the binary log.
 **Cause,** from reading the code. MySQL starts a transaction's snapshot at a query of `information_schema`. Twinleaf starts it
 at the first read of a table, after `UNLOCK TABLES`.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_snapshot_of_debezium_has_the_rows_of_its_position` in `tests/cluster/binary_log/test_positions.py` is expected
+to fail.

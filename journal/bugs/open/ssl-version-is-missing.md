@@ -7,4 +7,4 @@ trust store for its connection to the binary log.
 
 **Cause,** from reading the code. The variable is not implemented.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_result_equals_that_of_mysql` in `tests/differential/test_open_differences.py` is expected to fail.

@@ -8,4 +8,4 @@ nothing. `SHOW COLUMNS` of a temporary table also lists the columns of a view wi
 **Cause,** from reading the code. `IsNameTaken` in `create_from_query.cc` uses `FindTable`, which sees temporary tables.
 `MetadataSource::ListViews` does not omit a hidden view.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_result_equals_that_of_mysql` in `tests/differential/test_open_differences.py` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause,** from reading the code. Its statements include their terminating zero byte, which MySQL ignores and the lexer refuses.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_result_equals_that_of_mysql` in `tests/differential/test_open_differences.py` is expected to fail.

@@ -26,4 +26,5 @@
 - `DecodeEvent` reserves eight times the events' size, but each row takes about 250 bytes.
 - `ChangeSource::Poll` does not charge the copies of a row.
 
-**Test.** No test shows this bug yet.
+**Test.**
+`test_wide_json_table_keeps_the_aggregator_within_its_limit` in `tests/cluster/limits/test_memory_limit.py` is expected to fail. It covers only `JSON_TABLE`.

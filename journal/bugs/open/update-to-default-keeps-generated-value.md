@@ -8,4 +8,4 @@
 **Cause,** from reading the code. `TargetWriter::UpdateRow` returns before it computes the generated values if no other column
 has changed.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_result_equals_that_of_mysql` in `tests/differential/test_open_differences.py` is expected to fail.

@@ -8,4 +8,4 @@ gets error 3763 in a generated column, 3758 in an index and 3814 in a check. So 
 **Cause,** from reading the code. `InferFirstString` keeps the argument's length, and ignores a constant count. `FROM_UNIXTIME`
 counts as a function whose result depends on the session.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_result_equals_that_of_mysql` in `tests/differential/test_open_differences.py` is expected to fail.
