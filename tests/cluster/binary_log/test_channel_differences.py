@@ -55,7 +55,15 @@ def test_channel_neither_repeats_nor_skips_rows_after_force(start_cluster, mysql
             query(mysql, f"INSERT INTO shop.t VALUES {', '.join(f'({n})' for n in range(32))}")
             wait_for_replica(connection, mysql)
         query(mysql, "INSERT INTO shop.t VALUES (32)")
-        assert_channel_stops_or_has_equal_rows(connection, mysql, "SELECT COUNT(*) FROM shop.t")
+
+        def has_stopped():
+            return get_status_row(connection, "SHOW REPLICA STATUS")["Last_SQL_Error"]
+
+        # A lost GTID can stay missing, so only the last row shows that the channel has caught up.
+        last_row = "SELECT id FROM shop.t WHERE id = 32"
+        wait_until(lambda: has_stopped() or query(connection, last_row), "the last row")
+        [(count,)] = query(connection, "SELECT COUNT(*) FROM shop.t")
+        assert_known_bug_fixed(has_stopped() or count == 33, f"the table has {count} of 33 rows")
 
 
 @known_bug("journal/bugs/open/channel-drops-session-settings.md")
