@@ -118,13 +118,13 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
+- [Some checks of accounts differ from MySQL's (open)](bugs/open/account-checks-differ-from-mysql.md)
 - [An added default that reads a column gives a replica other values (open)](bugs/open/added-default-differs-on-replica.md)
 - [ALTER TABLE with RENAME TO can fail after its other clauses took effect (open)](bugs/open/alter-with-rename-is-not-atomic.md)
-- [A missing object in the middle of the archive is not listed as a gap (open)](bugs/open/archive-damage-is-not-listed.md)
 - [A partition that moves can leave a gap in the log archive (open)](bugs/open/archive-gap-after-move.md)
 - [Starting the log archive waits 81 s for a silent store (open)](bugs/open/archive-start-waits-for-silent-store.md)
+- [Two assignments read another value than MySQL's (open)](bugs/open/assignment-reads-other-value.md)
 - [One retryable reply of S3 fails a backup (open)](bugs/open/backup-fails-at-retryable-reply.md)
-- [Two clusters can overwrite each other's backup (open)](bugs/open/backup-of-other-cluster.md)
 - [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
 - [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
 - [A blocked cluster command never returns while any table changes (open)](bugs/open/blocked-move-never-warns.md)
@@ -136,8 +136,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A channel drops settings of the source's session (open)](bugs/open/channel-drops-session-settings.md)
 - [A lagging channel reports no lag (open)](bugs/open/channel-lag-stays-zero.md)
 - [A running channel loses its password in a rotation of the cluster's secret (open)](bugs/open/channel-loses-password-after-rotation.md)
+- [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [A channel stalls without the account that started it (open)](bugs/open/channel-of-dropped-account.md)
 - [After FORCE, a channel applies transactions a second time (open)](bugs/open/channel-repeats-rows-after-force.md)
+- [A channel stops at the views of Twinleaf's own binary log (open)](bugs/open/channel-stops-at-invoker-view.md)
 - [A large or deep JSON document stops a channel (open)](bugs/open/channel-stops-at-json-document.md)
 - [A schema change in the database mysql stops a channel (open)](bugs/open/channel-stops-at-mysql-database.md)
 - [CHECKSUM TABLE differs from MySQL's for equal rows (open)](bugs/open/checksum-differs-from-mysql.md)
@@ -168,11 +170,12 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A read of gtid_executed ignores KILL (open)](bugs/open/gtid-executed-ignores-kill.md)
 - [gtid_purged refuses tagged GTIDs and long sets (open)](bugs/open/gtid-purged-refuses-sets.md)
 - [KEY_COLUMN_USAGE lists the hidden column of an expression (open)](bugs/open/hidden-column-in-key-usage.md)
-- [Views, EXPLAIN and errors reveal hidden names and values (open)](bugs/open/hidden-names-are-revealed.md)
 - [An immutable backup cannot be restored (open)](bugs/open/immutable-backup-cannot-be-restored.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
 - [A definition loses the character set of its literals (open)](bugs/open/latin1-literals-in-definitions.md)
+- [A latin1 parameter changes in a temporary table's BLOB (open)](bugs/open/latin1-parameter-of-temporary-table.md)
+- [The checks of LOAD DATA miss some values of SET (open)](bugs/open/load-checks-miss-indirect-values.md)
 - [The generated ids of LOAD DATA need not be consecutive (open)](bugs/open/load-ids-not-consecutive.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
@@ -182,8 +185,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
 - [A cluster with a lost pair is said to survive the loss of any zone (open)](bugs/open/lost-pair-survives-any-zone.md)
-- [Some statements and views lack a privilege check (open)](bugs/open/missing-privilege-checks.md)
 - [The output of mysqlbinlog fails at CREATE DATABASE (open)](bugs/open/mysqlbinlog-replay-fails.md)
+- [Two statements that release 0.4.0 accepted are refused (open)](bugs/open/new-refusals-of-stored-values.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [DROP, TRUNCATE and RENAME wait for as long as long transactions overlap (open)](bugs/open/overlapping-writers-starve-drop.md)
 - [A point read fails in a large REPEATABLE READ transaction (open)](bugs/open/own-write-read-exceeds-memory.md)
@@ -192,22 +195,19 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A promoted standby lacks three global variables of its source (open)](bugs/open/promotion-drops-global-variables.md)
 - [PROMOTE STANDBY fails with an error that has ended (open)](bugs/open/promotion-fails-with-stale-error.md)
 - [A damaged file changes the storage engine of a leaf with one thread (open)](bugs/open/quarantine-changes-engine.md)
-- [A scan during DROP DATABASE blocks a leaf (open)](bugs/open/range-deletions-stall-leaf.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [REMOVE AGGREGATOR fails directly after the exit of that aggregator (open)](bugs/open/remove-aggregator-after-stop.md)
 - [A removed aggregator reads its temporary tables as empty (open)](bugs/open/removed-aggregator-reads-empty-table.md)
-- [The renewal of a base copy deletes the only usable one (open)](bugs/open/renewal-deletes-usable-copy.md)
 - [CHECK REPLICAS reports equal copies as different during an index build (open)](bugs/open/replicas-differ-during-index-build.md)
 - [COM_RESET_CONNECTION replaces the active roles (open)](bugs/open/reset-changes-active-roles.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
-- [The table that a restore fills is visible and writable (open)](bugs/open/restore-exposes-internal-table.md)
+- [A dump includes the table that CREATE TABLE ... SELECT fills (open)](bugs/open/restore-exposes-internal-table.md)
 - [RESTORE ... UNTIL restores another moment after a step of a wall clock (open)](bugs/open/restore-until-after-clock-step.md)
 - [A rotation of the source's secret breaks the logins of its standby (open)](bugs/open/rotation-breaks-standby-logins.md)
 - [A damaged footer keeps a leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
-- [Saving a diverged copy can fill the disk (open)](bugs/open/saved-copy-fills-disk.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
@@ -491,6 +491,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A cancelled load left an aggregator with a stale materialized view](bugs/fixed/schema/cancelled-load-stale-view.md)
 - [A cascade skipped the hidden columns of a schema change](bugs/fixed/schema/cascade-during-conversion.md)
 - [Schema changes ignored LOCK TABLES on the tables that they do not name](bugs/fixed/schema/change-ignores-table-lock.md)
+- [A transaction waited for itself at a cutover](bugs/fixed/schema/cutover-waits-for-own-transaction.md)
 - [A transaction stored two defaults of one column](bugs/fixed/schema/default-changes-in-transaction.md)
 - [Rows expired while a dump was loaded](bugs/fixed/schema/expiration-during-dump-load.md)
 - [Row expiration ignored `read_only`](bugs/fixed/schema/expiration-ignores-read-only.md)
@@ -507,6 +508,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Two transactions locked one row if the master died in a key change](bugs/fixed/schema/key-change-double-lock.md)
 - [A key change gave a false error 1062 while a leaf was down](bugs/fixed/schema/key-change-false-duplicate.md)
 - [A key change lost the index entries of a row whose old key was updated](bugs/fixed/schema/key-change-misses-moved-row.md)
+- [A failover during TRUNCATE stalled the whole table](bugs/fixed/schema/lost-share-stalls-cutover.md)
 - [A table refused all statements if the master died in its schema change](bugs/fixed/schema/master-dies-in-schema-change.md)
 - [A restored view outlived a REVOKE in another database](bugs/fixed/schema/moved-restored-view-outlived-revoke.md)
 - [A new child table got orphans](bugs/fixed/schema/new-child-gets-orphans.md)
@@ -521,8 +523,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [RENAME TABLE created materialized views without a privilege](bugs/fixed/schema/rename-created-view-without-privilege.md)
 - [A column could not be renamed and numbered at once](bugs/fixed/schema/renamed-column-not-numbered.md)
 - [TRUNCATE, DROP and RENAME overtook older writers](bugs/fixed/schema/replacement-overtakes-writers.md)
+- [The table that a restore filled was listed and writable](bugs/fixed/schema/restored-table-is-listed-and-writable.md)
 - [TRUNCATE and RENAME committed half of a transaction](bugs/fixed/schema/transaction-split-by-truncate.md)
 - [RENAME during RESTORE TABLE gave two tables one name](bugs/fixed/schema/two-tables-with-one-name.md)
+- [Before FINALIZE UPGRADE, TRUNCATE spread the loss of a pair to a whole table](bugs/fixed/schema/unfinalized-cutover-awaits-lost-pair.md)
 - [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
@@ -703,6 +707,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A large commit blocked plain reads of its rows on other leaves](bugs/fixed/transactions/large-commit-blocks-reads.md)
 - [A large write could commit after its user-level lock was lost](bugs/fixed/transactions/large-write-loses-fencing-token.md)
 - [Under clock skew, REPEATABLE READ saw later writes](bugs/fixed/transactions/lazy-snapshot-with-clock-skew.md)
+- [A large load committed under read_only](bugs/fixed/transactions/load-after-read-only.md)
 - [The next holder of a lock missed the previous holder's commit](bugs/fixed/transactions/lock-released-before-commit-visible.md)
 - [COMMIT ended the snapshot of LOCK TABLES](bugs/fixed/transactions/lock-tables-snapshot.md)
 - [FOR UPDATE OF did not find a view](bugs/fixed/transactions/locking-clause-of-view.md)

@@ -7,5 +7,4 @@
 **Cause.** The virtual tables list that name, which is also valid for a user's table. The internal names of a restore
 [are hidden](../fixed/schema/restored-table-is-listed-and-writable.md).
 
-**Test.** `test_restore_loses_no_write_to_its_unfinished_table` in `tests/cluster/operations/test_backup.py` is expected to
-fail.
+**Test.** No test shows this bug yet.

@@ -15,9 +15,7 @@ import pytest
 
 from tests.cluster.harness import Marketplace, create_large_table, query, wait_until
 from tests.cluster.operations.test_stored_formats import ARCHIVE_DIRECTORY
-from tests.cluster.s3_server import BUCKET
 from tests.cluster.schema.test_schema_changes import LAST_JOB, LOAD_OPTIONS, ROW_COUNT
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 def get_backup_path(cluster, aggregator_index, name):
@@ -460,25 +458,3 @@ def test_backup_omits_a_table_that_is_still_being_created(cluster, database, con
         creation.result()
     query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
     assert query(connection, f"SHOW TABLES FROM {database}_copy") == [("#create_orders",)]
-
-
-@known_bug("journal/bugs/open/restore-exposes-internal-table.md", is_deterministic=False)
-def test_restore_loses_no_write_to_its_unfinished_table(s3_server, start_cluster):
-    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
-    backup = f"s3://{BUCKET}/backup"
-    with cluster.connect() as connection, cluster.connect() as writer, ThreadPoolExecutor() as pool:
-        # The restore waits for the archive, which makes it last about 2 s.
-        query(connection, f"SET GLOBAL log_archive = 's3://{BUCKET}/log'")
-        query(connection, "CREATE DATABASE shop")
-        query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, name CHAR(9))")
-        query(connection, "INSERT INTO shop.t VALUES (1, 'restored')")
-        query(connection, f"BACKUP DATABASE shop TO '{backup}'")
-        restore = pool.submit(query, connection, f"RESTORE TABLE shop.t AS u FROM '{backup}'")
-        expected_name = "restored"
-        while not restore.done() and expected_name == "restored":
-            with contextlib.suppress(pymysql.MySQLError):
-                query(writer, "INSERT INTO shop.`u ` VALUES (1, 'written')")
-                expected_name = "written"
-        restore.result()
-        [(name,)] = query(connection, "SELECT name FROM shop.u")
-    assert_known_bug_fixed(name == expected_name, "the restore has replaced an acknowledged row")
