@@ -173,6 +173,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An immutable backup cannot be restored (open)](bugs/open/immutable-backup-cannot-be-restored.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
+- [A latin1 dump does not load if a column name is not ASCII (open)](bugs/open/latin1-dump-with-non-ascii-name.md)
 - [A definition loses the character set of its literals (open)](bugs/open/latin1-literals-in-definitions.md)
 - [A latin1 parameter changes in a temporary table's BLOB (open)](bugs/open/latin1-parameter-of-temporary-table.md)
 - [The checks of LOAD DATA miss some values of SET (open)](bugs/open/load-checks-miss-indirect-values.md)
