@@ -435,6 +435,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [FORCE did not report the rows that a disk image from the middle of a key change lacked](bugs/fixed/recovery/force-trusts-image-from-index-build.md)
 - [A forced election made leaves delete the only copies of partitions](bugs/fixed/recovery/forced-master-deletes-moved-copies.md)
 - [A forced master reused table ids](bugs/fixed/recovery/forced-master-reuses-ids.md)
+- [The scenario `leaf-old-disk-forced` failed by chance on a documented exception](bugs/fixed/recovery/forced-scenario-meets-locked-rows.md)
 - [A load, restore or backup reported success after a FORCE](bugs/fixed/recovery/job-across-force.md)
 - [A leaf without its identity file deleted the last copies](bugs/fixed/recovery/lost-identity.md)
 - [Two records had the same log position](bugs/fixed/recovery/position-reuse.md)

@@ -85,6 +85,8 @@ def promote_dropped_partner(run: Experiment) -> None:
         hold_fault(run, 1)
         write_every_partition(run)
         run.expected.allows_unknown_outcomes = True
+        # A commit can lose the pair and then its aggregator, which keeps its other rows locked.
+        run.expected.allows_locked_rows = True
         cluster.cut([leaf], cluster.aggregators, both_ways=True)
         cluster.kill_nodes([partner])
         wait_until(count_unavailable_sole_copies, f"the copies of {partner} to be dropped")
