@@ -260,3 +260,27 @@ leaf with 537 MB of new rows misses the 2 s; earlier runs had 1.1 and 3.6 s. In 
 | 4 aggregators and 20 leaves on nine machines at 30,000 statements/s, at the earlier commit bd94531: power loss of one leaf machine, of all leaf machines and of everything; a two-way and a one-way partition | No violation in 170,250 ledger entries, no unknown outcome, all copies equal |
 | 30 minutes of a closed loop with 2,000 connections on 40 aggregators and 200 leaves that share 8 cores, 34 million statements, at commit ee4645e | No promotion and no error |
 | The survivor of a pair, offered 160% of one leaf's capacity by clients that retry at once (`python3 -m bench.cascade`, three runs) | In one run it served 100% of that capacity, with a p99 of 49 ms for admitted reads, 25 MiB more memory and no false failover. The other two gave no figures: their `verify`, just after the load, was refused as overload (1213) |
+
+## The check of release 0.4.1
+
+Three independent model-run tests examined commit 36e4066a, and eight more attacked the fixes that followed.
+
+| Part | Work | Result |
+|---|---|---|
+| Client histories | 85,000 transactions with 51 zone faults and 40 full disks; 190 rounds of schema jobs with 81 forced recoveries | 8 bugs, all outside those histories |
+| Drivers | 121,657 batches under `--require-tls` through 52 node faults; 15,000 prepared executions compared with MySQL | 6 bugs |
+| Operator's tools | Rolling upgrades from the 0.4.0 binary; 68 promotions; 30 restores to a moment | 8 bugs |
+| The fixes | Their code, and runs beside nodes of 0.4.0 | About 20 regressions and gaps, most of which were repaired |
+
+Those repairs were not attacked again. On commit 93f1f9cf, a rolling upgrade from the 0.4.0 binary with a rollback had no violation.
+
+These leads come from reading the code, or were seen once, and have not been reproduced:
+
+- `FORCE` skips a leaf that is down and being removed, instead of refusing, although that leaf may have the only complete copy.
+- The repair of a reference table can miss a prepared transaction that waits for a pair that is down.
+- A statement that a driver sends by itself, such as `SELECT 1`, can consume the error 1213 that follows a failed prepare.
+- A new master among nodes of 0.4.0 has no confirmed time, so it does not purge the binary log.
+- `CHECK REPLICAS` once gave no answer for 60 s after a zone was partitioned.
+- On RocksDB, a leaf once had not taken its primaries back 40 s after a kill.
+- While other programs saturated the disk, leaves with 128 MiB refused a few writes as overloaded, once in `heavy-sorts` and once in
+  `test_log_of_moved_partitions_survives_a_restart`. The inserts of that test then had no error in six runs, on this release as on 0.4.0.
