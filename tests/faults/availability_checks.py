@@ -24,6 +24,7 @@ PROMISED_OUTAGE_SECONDS = 10
 # An older refusal can belong to an earlier outage.
 SUSPICION_SECONDS = 0.5
 DISCONNECTION_ERRORS = (CONNECTION_ERROR, SHUTDOWN_ERROR)
+LOCKED_ROW_MESSAGE = "a row belongs to a prepared transaction"
 DEADLOCK_KINDS = (Kind.TRANSFER, Kind.ORDER, Kind.POSTING)
 
 
@@ -40,6 +41,8 @@ class Expectation:
     allows_unknown_outcomes: bool = False
     # See find_locked_keys. This needs a pair that is out of service, and a failed aggregator.
     allows_locked_rows: bool = False
+    # See is_blocked_by_lost_commit, which is the narrower rule for a killed aggregator.
+    lost_commit_decision_time: float | None = None
     # With a global index, an insert needs a partition that the client does not know. A table that
     # is newer than a REPEATABLE READ snapshot gives error 1412.
     has_schema_changes: bool = False
@@ -63,6 +66,26 @@ def find_locked_keys(operations: Sequence[Operation], expected: Expectation) -> 
     }
 
 
+def is_blocked_by_lost_commit(
+    operation: Operation, operations: Sequence[Operation], expected: Expectation
+) -> bool:
+    """Returns whether `operation` met an undecided commit that lost its aggregator and a pair."""
+    return (
+        expected.lost_commit_decision_time is not None
+        and operation.start < expected.lost_commit_decision_time
+        and operation.error_message.startswith(LOCKED_ROW_MESSAGE)
+        and any(
+            commit.outcome == Outcome.UNKNOWN
+            and commit.error_code in DISCONNECTION_ERRORS
+            and commit.aggregator in expected.affected_aggregators
+            and commit.start <= operation.end
+            and any(key in expected.affected_keys for key in commit.keys)
+            and any(key in operation.keys for key in commit.keys)
+            for commit in operations
+        )
+    )
+
+
 def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iterator[Violation]:
     """Every error is one that the fault explains."""
     affected_keys = set(expected.affected_keys)
@@ -81,6 +104,7 @@ def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iter
                 is_aggregator_affected
                 or (needs_any_partition and expected.affected_keys)
                 or affected_keys.intersection(operation.keys)
+                or is_blocked_by_lost_commit(operation, operations, expected)
             ):
                 yield Violation("error on another partition", str(operation), is_safety=False)
         elif operation.error_code == OUTCOME_UNKNOWN_ERROR:

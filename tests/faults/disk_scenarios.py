@@ -85,8 +85,6 @@ def promote_dropped_partner(run: Experiment) -> None:
         hold_fault(run, 1)
         write_every_partition(run)
         run.expected.allows_unknown_outcomes = True
-        # A commit can lose the pair and then its aggregator, which keeps its other rows locked.
-        run.expected.allows_locked_rows = True
         cluster.cut([leaf], cluster.aggregators, both_ways=True)
         cluster.kill_nodes([partner])
         wait_until(count_unavailable_sole_copies, f"the copies of {partner} to be dropped")
@@ -103,6 +101,7 @@ def promote_dropped_partner(run: Experiment) -> None:
         restart = kill(cluster, [leaf])
         time.sleep(1)
         run.run_sql(f"DETACH LEAF '{leaf}' FORCE")
+        run.expected.lost_commit_decision_time = time.monotonic()
         restart()
         run.run_sql(f"ATTACH LEAF '{leaf}'")
         hold_fault(run, 1)

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tests.faults.availability_checks import (
+    LOCKED_ROW_MESSAGE,
     Expectation,
     check_errors,
     check_fencing,
@@ -13,7 +14,15 @@ from tests.faults.availability_checks import (
     measure_outage,
     measure_refusals,
 )
-from tests.faults.history import FinalState, Kind, Observation, Operation, Outcome, Total
+from tests.faults.history import (
+    CONNECTION_ERROR,
+    FinalState,
+    Kind,
+    Observation,
+    Operation,
+    Outcome,
+    Total,
+)
 from tests.faults.safety_checks import check_safety
 
 A, B, C = "0000000a", "0000000b", "0000000c"
@@ -165,6 +174,31 @@ def test_only_a_commit_in_doubt_explains_a_locked_row(outcome, checks):
     refusal = replace(make_error(1213), aggregator="aggregator-1")
     expected = Expectation({1}, ["aggregator-0"], allows_locked_rows=True)
     assert get_names(check_errors([transfer, refusal], expected)) == checks
+
+
+@pytest.mark.parametrize(
+    ("commit_changes", "refusal_changes", "is_explained"),
+    [
+        ({}, {}, True),
+        ({"error_code": 1180}, {}, False),
+        ({"keys": (0, 2)}, {}, False),
+        ({"keys": (1, 2)}, {}, False),
+        ({}, {"error_message": "the leaf is overloaded"}, False),
+        ({}, {"start": 0, "end": 1}, False),
+        ({}, {"start": 9, "end": 10}, False),
+    ],
+)
+def test_lost_commit_explains_only_its_locked_rows_until_its_decision(
+    commit_changes, refusal_changes, is_explained
+):
+    commit = make_write(A, 2, 3, keys=(0, 1), outcome=Outcome.UNKNOWN, error_code=CONNECTION_ERROR)
+    refusal = replace(make_read({0: ""}, 3, 8), error_code=1213, error_message=LOCKED_ROW_MESSAGE)
+    operations = [replace(commit, **commit_changes), replace(refusal, **refusal_changes)]
+    expected = Expectation(
+        {1}, ["aggregator-0"], allows_unknown_outcomes=True, lost_commit_decision_time=8.5
+    )
+    checks = get_names(check_errors(operations, expected))
+    assert checks == ([] if is_explained else ["error on another partition"])
 
 
 def test_answer_from_a_demoted_primary_is_detected():
