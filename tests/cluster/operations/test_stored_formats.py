@@ -2,7 +2,7 @@
 
 `python3 -m tests.cluster.operations.test_stored_formats VERSION` adds the archives of a new
 release: its data directories and a backup. Archives of earlier releases never change. Commit
-fbb7d93 wrote pre-0.3.0, and commit 7ac74d8 wrote 0.3.0.
+fbb7d93 wrote pre-0.3.0, commit 7ac74d8 wrote 0.3.0, and commit b9f2862d wrote 0.4.0.
 """
 
 import contextlib
@@ -248,14 +248,20 @@ def find_reported_partitions(connection, condition):
     }
 
 
-@pytest.mark.parametrize("name", ["single-copy/0.2.0", "single-copy/0.3.0", "killed-partner/0.3.0"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        *(f"single-copy/{version}" for version in ("0.2.0", "0.3.0", "0.4.0")),
+        *(f"killed-partner/{version}" for version in ("0.3.0", "0.4.0")),
+    ],
+)
 def test_leaf_that_had_the_only_copy_serves(name):
     with (
         open_archive(ARCHIVE_DIRECTORY / f"{name}.tar.xz") as (cluster, _),
         cluster.connect() as connection,
     ):
         assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
-        if name.endswith("0.3.0"):
+        if not name.endswith("0.2.0"):
             assert not find_reported_partitions(connection, UNVERIFIED_DISK_CONDITION)
         assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
 
@@ -269,21 +275,23 @@ def test_only_copy_from_before_witnesses_existed_is_reported_as_not_verified():
         assert find_reported_partitions(connection, UNVERIFIED_DISK_CONDITION) == set(range(4))
 
 
-def confirm_refused_disk(cause):
+def confirm_refused_disk(cause, partition_ids):
     """Returns whether the leaf refused service for `cause`, and its disk is now confirmed."""
     with (
         contextlib.suppress(pymysql.OperationalError),
         pymysql.connect(host=HOST, port=ARCHIVE_PORT, user="root") as connection,
     ):
-        if find_reported_partitions(connection, f"detail LIKE '%{cause}%'") == set(range(4)):
+        if find_reported_partitions(connection, f"detail LIKE '%{cause}%'") == set(partition_ids):
             query(connection, "ATTACH LEAF 'leaf-0' FORCE")
             return True
     return False
 
 
-def count_payments_after_refusal(archive_name, cause):
+def count_payments_after_refusal(archive_name, cause, partition_ids=range(4)):
     with ThreadPoolExecutor() as executor:
-        confirmation = executor.submit(wait_until, lambda: confirm_refused_disk(cause), "a refusal")
+        confirmation = executor.submit(
+            wait_until, lambda: confirm_refused_disk(cause, partition_ids), "a refusal"
+        )
         with (
             open_archive(ARCHIVE_DIRECTORY / f"{archive_name}.tar.xz") as (cluster, _),
             cluster.connect() as connection,
@@ -304,6 +312,19 @@ def test_unwitnessed_disk_from_before_a_failover_serves_only_with_force():
 @pytest.mark.parametrize("name", ["old-disk/0.3.0", "disk-before-failover/0.3.0"])
 def test_witness_files_of_an_earlier_release_detect_a_stale_disk_image(name):
     assert count_payments_after_refusal(name, "disk") == 0
+
+
+def test_force_fetches_the_witness_logs_of_an_earlier_release():
+    name = "disk-before-failover/0.4.0"
+    assert count_payments_after_refusal(name, "disk is old", [1, 3]) == PAYMENT_COUNT
+
+
+def test_witness_logs_of_an_earlier_release_complete_a_stale_disk_image():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "old-disk/0.4.0.tar.xz") as (cluster, _),
+        cluster.connect() as connection,
+    ):
+        assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
 
 
 def archive_cluster(directory, archive_path):
