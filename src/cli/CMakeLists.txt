@@ -1,7 +1,8 @@
-twinleaf_add_library(cli twinleaf_monitoring twinleaf_node nlohmann_json::nlohmann_json)
+twinleaf_add_library(cli twinleaf_monitoring twinleaf_node nlohmann_json::nlohmann_json CLI11::CLI11
+                     tomlplusplus::tomlplusplus)
 
 add_executable(twinleaf main.cc)
-target_link_libraries(twinleaf PRIVATE twinleaf_cli CLI11::CLI11 absl::failure_signal_handler absl::symbolize)
+target_link_libraries(twinleaf PRIVATE twinleaf_cli absl::failure_signal_handler absl::symbolize)
 if(NOT TWINLEAF_SANITIZERS)
   target_link_libraries(twinleaf PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${JEMALLOC_LIBRARY}>")
   # Lets the kernel map the code with huge pages (journal/design/wake-ups.md).

@@ -9,11 +9,13 @@
 #include <csignal>
 #include <cstdlib>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "base/version_range.h"
 #include "cli/local_cluster.h"
 #include "cli/node.h"
+#include "cli/toml_configuration.h"
 #include "monitoring/json_log.h"
 
 namespace twinleaf::cli {
@@ -39,9 +41,18 @@ struct Invocation {
   std::string cluster_directory;
   std::string node_name;
   bool prints_json = false;
+  bool runs_node = false;
   bool logs_json = false;
   std::function<Status()> action;
 };
+
+// `operation` is SIG_BLOCK or SIG_UNBLOCK.
+void MaskReloadSignal(int operation) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(operation, &signals, nullptr);
+}
 
 CLI::App* AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
                      Invocation& invocation, const std::function<Status()>& action) {
@@ -107,12 +118,14 @@ CLI::App* AddNodeCommand(CLI::App& app, Invocation& invocation, topology::Node::
   const bool is_leaf = role == topology::Node::LEAF;
   NodeOptions& options = is_leaf ? invocation.leaf : invocation.aggregator;
   auto& control = options.control;
-  CLI::App* command =
-      AddCommand(app, is_leaf ? "leaf" : "aggregator", is_leaf ? "Run a leaf" : "Run an aggregator",
-                 invocation, [&options, role] {
-                   options.control.role = role;
-                   return RunNode(options);
-                 });
+  control.role = role;
+  CLI::App* command = app.add_subcommand(is_leaf ? "leaf" : "aggregator",
+                                         is_leaf ? "Run a leaf" : "Run an aggregator");
+  command->callback([&invocation, &options] {
+    invocation.runs_node = true;
+    invocation.logs_json = options.logs_json;
+    invocation.action = [&options] { return RunNode(options); };
+  });
   command->fallthrough()->footer(
       "--config FILE.toml reads these options from the file's section [" + command->get_name() +
       "].");
@@ -135,7 +148,7 @@ CLI::App* AddNodeCommand(CLI::App& app, Invocation& invocation, topology::Node::
                       "The cluster secret, which authenticates and encrypts node-to-node traffic");
   AddStorageOptions(*command, options);
   command->add_option("--http-listen", control.http_address, "HOST:PORT for monitoring");
-  command->add_flag("--json-log", invocation.logs_json, "Log one JSON object per line");
+  command->add_flag("--json-log", options.logs_json, "Log one JSON object per line");
   return command;
 }
 
@@ -277,6 +290,8 @@ void AddClusterCommands(CLI::App& app, Invocation& invocation) {
 }  // namespace twinleaf::cli
 
 int main(int argc, char** argv) {
+  // A node handles a SIGHUP that arrives during its start once it runs.
+  twinleaf::cli::MaskReloadSignal(SIG_BLOCK);
   absl::InitializeSymbolizer(argv[0]);
   absl::InstallFailureSignalHandler({});
   // Abseil takes SIGTERM for a failure, but here it is the normal way to stop.
@@ -288,12 +303,14 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.set_version_flag("--version", twinleaf::GetCurrentRelease().name);
   app.set_config("--config", "", "A TOML file with the section [aggregator] or [leaf]");
+  app.config_formatter(std::make_shared<twinleaf::cli::TomlConfiguration>());
   app.allow_config_extras(CLI::config_extras_mode::error);
   AddInitCommand(app, invocation);
   AddNodeCommands(app, invocation);
   AddClusterCommands(app, invocation);
   CLI11_PARSE(app, argc, argv);
 
+  if (!invocation.runs_node) twinleaf::cli::MaskReloadSignal(SIG_UNBLOCK);
   if (invocation.logs_json) twinleaf::monitoring::EnableJsonLog();
   const twinleaf::Status status = invocation.action();
   spdlog::default_logger()->flush();

@@ -13,6 +13,7 @@
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "archive/s3_disk.h"
 #include "base/errors.h"
@@ -169,14 +170,22 @@ class LinuxPlatform final : public node::Platform {
   }
 
   bool HasQuarantinedShard(const std::string& directory) override {
-    return storage::HasQuarantinedDirectory(disk_, directory);
+    return !storage::ListQuarantinedDirectories(disk_, directory).empty();
   }
 
  private:
   // All shards have one engine, also after one of them was quarantined, because they share a cache.
   storage::StorageEngine ChooseStorageEngine() {
+    std::vector<std::string> directories;
+    directories.reserve(shard_count_);
     for (uint32_t shard = 0; shard < shard_count_; ++shard) {
-      const std::string directory = node::GetShardDirectory(options_.control.data_directory, shard);
+      directories.push_back(node::GetShardDirectory(options_.control.data_directory, shard));
+    }
+    for (uint32_t shard = 0; shard < shard_count_; ++shard) {
+      const auto paths = storage::ListQuarantinedDirectories(disk_, directories[shard]);
+      directories.insert(directories.end(), paths.rbegin(), paths.rend());
+    }
+    for (const std::string& directory : directories) {
       if (const auto engine = storage::DetectStorageEngine(disk_, directory + "/rows"))
         return *engine;
     }

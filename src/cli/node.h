@@ -41,6 +41,7 @@ struct NodeOptions {
   archive::S3Options s3;  // Without the credentials.
   std::string s3_credentials_file;
   std::string secret_file;
+  bool logs_json = false;
   // How long an aggregator serves as usual after SIGTERM has failed its readiness check.
   uint32_t drain_delay_seconds = 10;
   // PEM files for client connections.

@@ -12,6 +12,11 @@ namespace {
 
 constexpr char kQuarantineSuffix[] = ".damaged";
 
+std::string GetQuarantinePath(const std::string& directory, size_t number) {
+  return number == 1 ? directory + kQuarantineSuffix
+                     : fmt::format("{}{}-{}", directory, kQuarantineSuffix, number);
+}
+
 Status CopyPartition(const RowSource& source, PartitionId partition, RowStore& target) {
   std::string state;
   TL_ASSIGN_OR_RETURN(const bool exists,
@@ -41,16 +46,19 @@ Status CopyPartition(const RowSource& source, PartitionId partition, RowStore& t
 }  // namespace
 
 Status QuarantineDirectory(io::Disk& disk, const std::string& directory) {
-  std::string target = directory + kQuarantineSuffix;
-  for (int number = 2; disk.ListDirectory(target).ok(); ++number) {
-    target = fmt::format("{}{}-{}", directory, kQuarantineSuffix, number);
-  }
+  const std::string target =
+      GetQuarantinePath(directory, ListQuarantinedDirectories(disk, directory).size() + 1);
   spdlog::error("the row store is damaged: moving {} to {}", directory, target);
   return disk.RenameFile(directory, target);
 }
 
-bool HasQuarantinedDirectory(io::Disk& disk, const std::string& directory) {
-  return disk.ListDirectory(directory + kQuarantineSuffix).ok();
+std::vector<std::string> ListQuarantinedDirectories(io::Disk& disk, const std::string& directory) {
+  std::vector<std::string> paths;
+  while (true) {
+    std::string path = GetQuarantinePath(directory, paths.size() + 1);
+    if (!disk.ListDirectory(path).ok()) return paths;
+    paths.push_back(std::move(path));
+  }
 }
 
 Status CopyIntactPartitions(const RowSource& source, const std::set<PartitionId>& partitions,

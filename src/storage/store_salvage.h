@@ -3,6 +3,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "io/disk.h"
 #include "storage/row_source.h"
@@ -13,7 +14,8 @@ namespace twinleaf::storage {
 // Renames `directory` to the first unused name of `directory`.damaged, `directory`.damaged-2 and so
 // on. An earlier one may hold the only copy of some rows.
 Status QuarantineDirectory(io::Disk& disk, const std::string& directory);
-bool HasQuarantinedDirectory(io::Disk& disk, const std::string& directory);
+// Returns those names, oldest first.
+std::vector<std::string> ListQuarantinedDirectories(io::Disk& disk, const std::string& directory);
 
 // Copies each of `partitions` whose checkpoint and rows can all be read from `source` to `target`.
 Status CopyIntactPartitions(const RowSource& source, const std::set<PartitionId>& partitions,

@@ -1,15 +1,17 @@
 """Starts nodes one by one with the commands of docs/operations/operations.md."""
 
 import contextlib
+import os
+import signal
 import subprocess
 import tempfile
 from pathlib import Path
 
 import pymysql
+import pytest
 
 from tests.cluster.harness import BUILD_DIRECTORY, HOST, TWINLEAF, query, run_program, wait_until
 from tests.conftest import FIRST_PORT
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 MYSQL_PORT = FIRST_PORT + 100
 SEED_ADDRESS = f"{HOST}:{MYSQL_PORT + 1}"
@@ -72,9 +74,55 @@ def test_racks_that_join_in_turn_end_balanced_with_partners_apart():
         assert all(domains[partner] != domain for _, partner, domain in leaves)
 
 
-@known_bug("journal/bugs/open/configuration-is-not-toml.md")
 def test_string_of_the_configuration_can_have_a_number_sign(tmp_path):
     (tmp_path / "twinleaf.toml").write_text('[init]\ndata-dir = "data#1"\n')
     run_program(TWINLEAF, "--config=twinleaf.toml", "init", "--partitions=2", cwd=tmp_path)
     names = [path.name for path in tmp_path.iterdir() if path.is_dir()]
-    assert_known_bug_fixed(names == ["data#1"], f"the data directory is {names}")
+    assert names == ["data#1"]
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("memory-limit = 64GiB", "line 2: invalid TOML"),
+        ("threads = 1.5", "line 2: leaf.threads is not a string, integer or boolean"),
+        ("thread = 1", "leaf.thread"),
+    ],
+)
+def test_error_of_the_configuration_names_its_cause(tmp_path, line, message):
+    (tmp_path / "twinleaf.toml").write_text(f"[leaf]\n{line}\n")
+    with pytest.raises(RuntimeError, match=message):
+        run_program(TWINLEAF, "--config=twinleaf.toml", "leaf", cwd=tmp_path)
+
+
+def test_node_reads_its_section_and_survives_a_reload_during_its_start(tmp_path):
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory:
+        run_program(TWINLEAF, "init", f"--data-dir={directory}", "--partitions=2")
+        pipe_path, log_path = tmp_path / "twinleaf.toml", tmp_path / "log"
+        os.mkfifo(pipe_path)
+        command = [TWINLEAF, f"--config={pipe_path}", "aggregator"]
+        with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+            try:
+                with pipe_path.open("w") as pipe:  # Opens once the node reads its options.
+                    process.send_signal(signal.SIGHUP)
+                    pipe.write(f"""
+                        [aggregator]  # A comment.
+                        data-dir = "{directory}"
+                        listen = "{SEED_ADDRESS}"
+                        mysql-listen = "{HOST}:{MYSQL_PORT}"
+                        join = [
+                          "{SEED_ADDRESS}",  # Its own address.
+                        ]
+                        memory-limit = 268_435_456
+                        threads = 1
+                        [leaf]
+                        json-log = true
+                    """)
+                wait_until(
+                    lambda: process.poll() is not None or "reloaded" in log_path.read_text(),
+                    "the reload",
+                )
+                assert process.poll() is None, log_path.read_text()
+                assert not log_path.read_text().startswith("{")
+            finally:
+                process.kill()

@@ -190,18 +190,30 @@ def test_rebuild_changes_the_storage_engine_and_a_restart_does_not(pair, monkeyp
     assert_repaired(pair, 100)
 
 
+def quarantine_shard(cluster):
+    cluster.kill_node("leaf-0")
+    for path in (cluster.directory / "leaf-0/shard-0/rows").iterdir():
+        # Without this file, the one storage engine or the other cannot find its tables.
+        if path.name in ("CURRENT", "tables"):
+            path.write_text("damaged")
+    with pytest.raises(RuntimeError):
+        cluster.start_node("leaf-0")
+    cluster.start_node("leaf-0")
+
+
+def test_quarantine_of_the_only_shard_keeps_the_storage_engine(start_cluster, monkeypatch):
+    monkeypatch.setenv("TWINLEAF_STORAGE_ENGINE", "rocksdb")
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=PARTITION_COUNT)
+    monkeypatch.delenv("TWINLEAF_STORAGE_ENGINE")
+    quarantine_shard(cluster)
+    assert (cluster.directory / "leaf-0/shard-0/rows/CURRENT").exists()
+
+
 def test_quarantine_keeps_the_files_of_an_earlier_one(pair):
     insert_rows(pair, 0, 100)
     leaf_directory = pair.directory / "leaf-0"
     for _ in range(2):
-        pair.kill_node("leaf-0")
-        for path in (leaf_directory / "shard-0/rows").iterdir():
-            # Without this file, the one storage engine or the other cannot find its tables.
-            if path.name in ("CURRENT", "tables"):
-                path.write_text("damaged")
-        with pytest.raises(RuntimeError):
-            pair.start_node("leaf-0")
-        pair.start_node("leaf-0")
+        quarantine_shard(pair)
         wait_until(lambda: check_replicas(pair) == ["equal"] * PARTITION_COUNT, "equal copies")
     assert len(list(leaf_directory.glob("shard-0.damaged*/log"))) == 2
     assert_repaired(pair, 100)
