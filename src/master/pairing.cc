@@ -20,6 +20,13 @@ bool IsHome(const ClusterState& state, const Node& leaf) {
   return std::ranges::find(state.home_leaf_ids(), leaf.id()) != state.home_leaf_ids().end();
 }
 
+bool IsActivePairOutsideDomain(const ClusterState& state, const Node& leaf,
+                               const std::string& domain) {
+  const Node* partner = FindNode(state, leaf.partner_id());
+  return partner != nullptr && IsActiveMember(leaf) && IsActiveMember(*partner) &&
+         leaf.failure_domain() != domain && partner->failure_domain() != domain;
+}
+
 std::vector<Node*> GetActiveMembers(MapEditor& editor) {
   std::vector<Node*> members;
   for (const Node* leaf : GetLeavesByName(editor.state())) {
@@ -65,7 +72,7 @@ void SeparatePartners(MapEditor& editor, const std::vector<Node*>& members) {
         editor.ReplaceLeaf(*partner, *other);
         break;
       }
-      if (!IsActiveMember(*other_partner) || other_partner->failure_domain() == domain) continue;
+      if (!IsActivePairOutsideDomain(editor.state(), *other, domain)) continue;
       editor.PairLeaves(*leaf, *other);
       editor.PairLeaves(*partner, *other_partner);
       editor.AddEvent("pair_separated", leaf->name(),
@@ -75,16 +82,49 @@ void SeparatePartners(MapEditor& editor, const std::vector<Node*>& members) {
   }
 }
 
+int CountInSyncCopies(const ClusterState& state, const Node& leaf) {
+  return std::ranges::count_if(state.partitions(), [&](const topology::Partition& partition) {
+    const topology::Copy* copy = FindCopy(partition, leaf.id());
+    return copy != nullptr && copy->in_sync();
+  });
+}
+
+// A leaf that a spare of its partner's failure domain has replaced separates such a pair when it
+// returns. It replaces the leaf with fewer copies, which becomes the spare.
+void ReinstateReplacedLeaves(MapEditor& editor, std::vector<Node*>& members) {
+  const ClusterState& state = editor.state();
+  for (Node* returned : members) {
+    if (returned->assignment() != Node::MEMBER || returned->partner_id() != 0 ||
+        returned->awaits_partitions() || IsHome(state, *returned)) {
+      continue;
+    }
+    for (Node* leaf : members) {
+      const Node* partner = editor.FindNode(leaf->partner_id());
+      if (partner == nullptr || !IsActiveMember(*partner) ||
+          partner->failure_domain() != leaf->failure_domain() ||
+          returned->failure_domain() == leaf->failure_domain() ||
+          CountInSyncCopies(state, *leaf) > CountInSyncCopies(state, *partner)) {
+        continue;
+      }
+      editor.ReplaceLeaf(*leaf, *returned);
+      leaf->set_assignment(Node::SPARE);
+      break;
+    }
+  }
+  std::erase_if(members, [](const Node* leaf) { return leaf->assignment() == Node::SPARE; });
+}
+
 }  // namespace
 
 void ArrangePairs(MapEditor& editor, bool are_joins_paused) {
   ClusterState& state = editor.state();
-  const std::vector<Node*> members = GetActiveMembers(editor);
+  std::vector<Node*> members = GetActiveMembers(editor);
   const bool is_first_placement = state.home_leaf_ids().empty();
   const size_t initial_count = state.settings().initial_leaf_count();
   if (is_first_placement && members.size() < (initial_count == 0 ? 2 : initial_count)) return;
   if (!are_joins_paused && (!is_first_placement || initial_count == 0)) return;
 
+  ReinstateReplacedLeaves(editor, members);
   PairUnpairedMembers(editor, members);
   SeparatePartners(editor, members);
   const auto is_new = [](const Node* leaf) {
@@ -114,8 +154,18 @@ bool ReplaceWithSpare(MapEditor& editor, Node& leaf) {
     }
   }
   if (best == nullptr) return false;
+  const std::string& domain = partner->failure_domain();
+  const bool stays_in_one_domain =
+      best->failure_domain() == domain && leaf.failure_domain() != domain &&
+      std::ranges::none_of(editor.state().nodes(), [&](const Node& other) {
+        return IsActivePairOutsideDomain(editor.state(), other, domain);
+      });
   editor.ReplaceLeaf(leaf, *editor.FindNode(best->id()));
-  leaf.set_assignment(Node::SPARE);
+  if (stays_in_one_domain) {
+    leaf.clear_awaits_partitions();  // See ReinstateReplacedLeaves().
+  } else {
+    leaf.set_assignment(Node::SPARE);
+  }
   return true;
 }
 

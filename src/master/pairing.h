@@ -13,8 +13,9 @@ namespace twinleaf::master {
 // has joined for a moment; leaves that start together are then considered together.
 void ArrangePairs(MapEditor& editor, bool are_joins_paused);
 
-// Replaces `leaf` with a spare or an unpaired member, and makes `leaf` a spare. Returns false if
-// there is none, or if the partner of `leaf` is down too.
+// Replaces `leaf` with a spare or an unpaired member, and makes `leaf` a spare. If that leaves the
+// pair in one failure domain, `leaf` stays an unpaired member, which ArrangePairs() reinstates.
+// Returns false if there is no replacement, or if the partner of `leaf` is down too.
 bool ReplaceWithSpare(MapEditor& editor, topology::Node& leaf);
 
 // By leaf, the leaf with which the failure rules compare it. That is its partner. For an unpaired
