@@ -111,7 +111,7 @@ void GenerateAggregators(MetadataSource& source, RowWriter& writer) {
 }
 
 void GenerateFailureDomains(MetadataSource& source, RowWriter& writer) {
-  for (const auto& [name, domain] : topology::AnalyzeFailureDomains(*source.GetMap())) {
+  for (const auto& [name, domain] : topology::AnalyzeFailureDomains(source.GetClusterStatus())) {
     const bool is_survivable = domain.outage_cause.empty();
     writer.AddRow({name, domain.aggregator_count, domain.leaf_count, domain.voter_count,
                    domain.sole_partition_count, FormatBoolean(is_survivable),

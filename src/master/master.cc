@@ -318,6 +318,8 @@ std::set<NodeId> Master::HandleDownNodes(MapEditor& editor) {
     const auto [entry, is_new] = down_times_.try_emplace(node.id(), detector_.now());
     for (int id = 0; is_new && id < state_.partitions_size(); ++id) {
       if (state_.partitions(id).primary_node_id() != node.id()) continue;
+      // An unfinished failover to this leaf continues as that of this leaf.
+      for (auto& [leaf_id, failover] : failovers_) std::erase(failover.partition_ids, id);
       failovers_[node.id()].start_time = GetTime();
       failovers_[node.id()].partition_ids.push_back(id);
     }
@@ -346,7 +348,7 @@ void Master::ReportCompletedFailovers(MapEditor& editor) {
   std::erase_if(failovers_, [&](const auto& entry) {
     const auto& [leaf_id, failover] = entry;
     const Node* leaf = editor.FindNode(leaf_id);
-    if (leaf == nullptr) return true;
+    if (leaf == nullptr || failover.partition_ids.empty()) return true;
     const bool is_complete = std::ranges::all_of(failover.partition_ids, [&](int id) {
       return IsServing(state_.partitions(id), MakeLeafLookup(state_));
     });
@@ -374,6 +376,11 @@ std::set<NodeId> Master::UpdateVoters(MapEditor& editor, const std::set<NodeId>&
     if (all_ids.insert(node_id).second) {
       editor.AddEvent("voter_added", editor.FindNode(node_id)->name());
     }
+  }
+  for (const NodeId node_id : state_.voter_ids()) {
+    const Node* node = editor.FindNode(node_id);
+    if (node != nullptr && !all_ids.contains(node_id))
+      editor.AddEvent("voter_removed", node->name());
   }
   state_.mutable_voter_ids()->Assign(all_ids.begin(), all_ids.end());
   return next_ids;

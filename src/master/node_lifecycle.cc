@@ -189,7 +189,10 @@ void DeleteRemovedNodes(MapEditor& editor) {
         std::ranges::any_of(state.partitions(), has_copy)) {
       continue;
     }
-    editor.AddEvent("node_removed", node.name());
+    editor.AddEvent("node_removed", node.name(),
+                    FindNamesake(state, node) == nullptr
+                        ? ""
+                        : "only its former data directory; the node stays with its new one");
     editor.RecordEndOfBoot(node);
     *state.add_removed_nodes() = node;
     ForgetOldestRemovedNode(state);

@@ -25,6 +25,7 @@ void StatusCollector::Query(Callback callback) {
 }
 
 void StatusCollector::HandleReply(NodeId node_id, StatusReply reply) {
+  silent_ids_.erase(node_id);
   if (reply.query_id() != query_id_ || !timer_.is_pending()) return;
   distributor_->FetchVersion(node_id, reply.status().map_version());
   reports_.push_back(std::move(*reply.mutable_status()));
@@ -39,7 +40,10 @@ void StatusCollector::StartQuery() {
   message.set_status_query_id(++query_id_);
   for (const topology::Node& node : distributor_->map()->state().nodes()) {
     SendMessage(*transport_, node.id(), message);
-    if (!node.is_down() || node.is_degraded()) awaited_ids_.insert(node.id());
+    // The map has a running leaf as down if it is degraded or detached.
+    const bool is_detached =
+        node.assignment() == topology::Node::DETACHED && !silent_ids_.contains(node.id());
+    if (!node.is_down() || node.is_degraded() || is_detached) awaited_ids_.insert(node.id());
   }
   timer_.Start(awaited_ids_.empty() ? Duration::zero() : kQueryTimeout, [this] { FinishQuery(); });
 }
@@ -50,6 +54,7 @@ void StatusCollector::StopWaitingFor(NodeId node_id) {
 
 void StatusCollector::FinishQuery() {
   timer_.Cancel();
+  silent_ids_.merge(awaited_ids_);
   awaited_ids_.clear();
   const auto status =
       topology::ClusterStatus::Create(distributor_->map(), std::exchange(reports_, {}));

@@ -36,6 +36,8 @@ class StatusCollector {
   MapDistributor* distributor_;
   uint64_t query_id_;
   std::set<NodeId> awaited_ids_;
+  // The nodes that have not replied since a query timed out.
+  std::set<NodeId> silent_ids_;
   std::vector<topology::NodeStatus> reports_;
   std::vector<Callback> callbacks_;
   std::vector<Callback> next_callbacks_;

@@ -264,7 +264,9 @@ class ThreadedHttpServer final : public HttpServer {
     if (sources_.aggregator != nullptr) {
       metrics.AddServerMetrics(sources_.aggregator->GetStatistics());
       MonotonicTime sample_time;
-      if (const auto status = FetchClusterStatus(&sample_time)) {
+      // The zeros of an aggregator that has not joined would mask the figures of the others.
+      const auto status = FetchClusterStatus(&sample_time);
+      if (status && status->map->FindNode(node_id_) != nullptr) {
         metrics.AddClusterMetrics(*status);
         if (status->master_id == node_id_) metrics.AddLeafMetrics(*status);
       }

@@ -72,10 +72,10 @@ void MetricSet::AddClusterMetrics(const topology::ClusterStatus& status) {
            "Partitions with acknowledged writes that only one leaf has, because witnesses were "
            "full or have failed.",
            std::ranges::count_if(state.partitions(), &topology::Partition::has_witness_log_gap));
-  AddGauge(
-      "failure_domains_critical", "Failure domains whose loss would stop service.",
-      std::ranges::count_if(topology::AnalyzeFailureDomains(*status.map),
-                            [](const auto& entry) { return !entry.second.outage_cause.empty(); }));
+  AddGauge("failure_domains_critical", "Failure domains whose loss would stop service.",
+           std::ranges::count_if(topology::AnalyzeFailureDomains(status), [](const auto& entry) {
+             return !entry.second.outage_cause.empty();
+           }));
   AddGauge("partitions_unsettled", "Partitions whose copies are not where they belong.",
            topology::CountUnsettledPartitions(state));
   for (const auto& [role, name] :

@@ -2,6 +2,8 @@
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+const STALE_DELAY_MS = 1500;
+const MAX_NAMED_NODE_COUNT = 3;
 const BUSIEST_PARTITION_COUNT = 8;
 
 const compareNames = (left, right) =>
@@ -61,8 +63,24 @@ function getPairState(leaves) {
   }
   if (sumField(leaves, "single_copy_count") > 0) return ["degraded", "single copy"];
   if (sumField(leaves, "shedRate") > 0) return ["degraded", "shedding load"];
+  if (leaves.some((leaf) => !leaf.is_reachable)) return ["degraded", "leaf down"];
   if (sumField(leaves, "copy_count") > 0) return ["healthy", "healthy"];
   return ["idle", ["spare", "witness"].includes(leaves[0].assignment) ? leaves[0].assignment : "empty"];
+}
+
+// Returns why `node` does not serve, or "" if it does.
+function getNodeProblem(node) {
+  if (!node.is_reachable) return "down";
+  if (node.is_degraded) return "degraded";
+  return node.assignment === "detached" ? "detached" : "";
+}
+
+function describeNodeProblems(nodes) {
+  return ["down", "degraded"].map((problem) => {
+    const names = nodes.filter((node) => getNodeProblem(node) === problem).map(({ name }) => name);
+    const subject = names.length > MAX_NAMED_NODE_COUNT ? `${names.length} nodes` : names.join(", ");
+    return subject && `${subject} ${problem}`;
+  });
 }
 
 function renderPair(leaves) {
@@ -73,9 +91,9 @@ function renderPair(leaves) {
     "article",
     `pair ${className}`,
     ...leaves.map((leaf) =>
-      leaf.is_reachable && !leaf.is_degraded
-        ? createLine("", leaf.name, leaf.primary_count)
-        : createLine("down", leaf.name, leaf.is_reachable ? "degraded" : "down"),
+      getNodeProblem(leaf)
+        ? createLine("down", leaf.name, getNodeProblem(leaf))
+        : createLine("", leaf.name, leaf.primary_count),
     ),
     createLine("", `${formatRate(sumField(leaves, "requestRate"))}/s`, formatLatency(leaves)),
     createLine("state", label),
@@ -91,16 +109,18 @@ function renderHeader(report) {
   const master = report.aggregators.find((node) => node.is_master);
   const unavailable = report.unavailable_partition_count;
   const singleCopy = report.single_copy_partition_count;
+  const leaves = report.pairs.flat();
   const problems = [
     unavailable > 0 && `${formatCount(unavailable, "partition")} unavailable`,
     singleCopy > 0 && `${formatCount(singleCopy, "partition")} on a single copy`,
     !master && "no master",
+    sumField(leaves, "shedRate") > 0 && "leaves refuse requests",
+    ...describeNodeProblems([...report.aggregators, ...leaves]),
   ].filter(Boolean);
   showVerdict(
     unavailable > 0 ? "unavailable" : problems.length > 0 ? "degraded" : "healthy",
-    problems.join(", ") || "All partitions serve with two copies",
+    problems.join("; ") || "All partitions serve with two copies",
   );
-  const leaves = report.pairs.flat();
   const countReachable = (nodes) => `${sumField(nodes, "is_reachable")} / ${nodes.length}`;
   const figures = {
     "Requests/s": formatRate(sumField(leaves, "requestRate")),
@@ -111,6 +131,7 @@ function renderHeader(report) {
     Partitions: report.partitions.length,
     Master: master?.name ?? "none",
     "Survives the loss of any zone": report.critical_failure_domains.length === 0 ? "yes" : "no",
+    Updated: new Date().toLocaleTimeString("sv"),
   };
   replaceChildren(
     "summary",
@@ -121,8 +142,10 @@ function renderHeader(report) {
 }
 
 function renderAggregator(node) {
-  const state = node.is_reachable ? "healthy" : "unavailable";
-  const suffix = node.is_master ? " (master)" : node.is_reachable ? "" : " (down)";
+  const problem = getNodeProblem(node);
+  const state = { down: "unavailable", degraded: "degraded" }[problem] ?? "healthy";
+  const notes = [node.is_master && "master", problem].filter(Boolean).join(", ");
+  const suffix = notes && ` (${notes})`;
   return createElement("span", node.is_master ? `${state} master` : state, node.name + suffix);
 }
 
@@ -167,16 +190,26 @@ function renderReport(report, previous) {
   replaceChildren("events", report.events.map(renderEvent));
 }
 
+function showStaleness() {
+  showVerdict("unavailable", "This aggregator does not answer; the figures are out of date");
+  document.body.classList.add("stale");
+}
+
 async function refreshPage(previous) {
   let report;
+  const staleTimer = setTimeout(showStaleness, STALE_DELAY_MS);
   try {
     const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
     report = await (await fetch("status.json", { signal })).json();
   } catch {
-    showVerdict("unavailable", "This aggregator does not answer; the figures are out of date");
+    showStaleness();
   }
-  document.body.classList.toggle("stale", !report);
-  if (report && report.sample_seconds !== previous?.sample_seconds) renderReport(report, previous);
+  clearTimeout(staleTimer);
+  const isNew = report?.sample_seconds !== previous?.sample_seconds;
+  if (report && (isNew || document.body.classList.contains("stale"))) {
+    document.body.classList.remove("stale");
+    renderReport(report, previous);
+  }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS, report);
 }
 

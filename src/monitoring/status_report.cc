@@ -52,14 +52,15 @@ json DescribeAggregators(const topology::ClusterStatus& status) {
     if (node.role() != topology::Node::AGGREGATOR) continue;
     aggregators.push_back({{"name", node.name()},
                            {"is_reachable", status.map_versions.contains(node.id())},
+                           {"is_degraded", node.is_degraded()},
                            {"is_master", node.id() == status.master_id}});
   }
   return aggregators;
 }
 
-json ListCriticalDomains(const topology::ClusterMap& map) {
+json ListCriticalDomains(const topology::ClusterStatus& status) {
   json names = json::array();
-  for (const auto& [name, domain] : topology::AnalyzeFailureDomains(map)) {
+  for (const auto& [name, domain] : topology::AnalyzeFailureDomains(status)) {
     if (!domain.outage_cause.empty()) names.push_back(name);
   }
   return names;
@@ -142,7 +143,7 @@ json BuildStatusReport(const topology::ClusterStatus& status, MonotonicTime samp
           {"unavailable_partition_count", status.CountUnavailablePartitions()},
           {"single_copy_partition_count", status.CountSingleCopyPartitions()},
           {"aggregators", DescribeAggregators(status)},
-          {"critical_failure_domains", ListCriticalDomains(*status.map)},
+          {"critical_failure_domains", ListCriticalDomains(status)},
           {"pairs", DescribePairs(leaves)},
           {"partitions", DescribePartitions(status, leaves)},
           {"events", DescribeEvents(status.map->state())}};

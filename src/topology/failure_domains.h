@@ -6,11 +6,11 @@
 #include <string>
 #include <string_view>
 
-#include "topology/cluster_map.h"
+#include "topology/cluster_status.h"
 
 namespace twinleaf::topology {
 
-// The counts cover the nodes that are not declared down.
+// The counts cover the nodes that have answered and are not declared down.
 struct FailureDomain {
   uint32_t aggregator_count = 0;
   uint32_t leaf_count = 0;
@@ -21,8 +21,8 @@ struct FailureDomain {
   std::string_view outage_cause;
 };
 
-// Returns the failure domains of `map` by name.
-std::map<std::string, FailureDomain> AnalyzeFailureDomains(const ClusterMap& map);
+// Returns the failure domains by name.
+std::map<std::string, FailureDomain> AnalyzeFailureDomains(const ClusterStatus& status);
 
 }  // namespace twinleaf::topology
 

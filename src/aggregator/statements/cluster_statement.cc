@@ -23,6 +23,7 @@ using Kind = sql::ClusterStatement::Kind;
 constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
 constexpr Duration kChecksumPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kProgressTimeout = std::chrono::seconds(60);
+constexpr Duration kFailureDetectionTimeout = std::chrono::seconds(5);
 constexpr Duration kElectionTimeout = std::chrono::seconds(20);
 
 Value GetNodeName(const topology::ClusterState& state, NodeId id) {
@@ -103,23 +104,35 @@ void ForceLaterRefusals(const sql::ClusterStatement& statement, const topology::
   }
 }
 
+bool HaveEqualPartitions(const topology::ClusterMap& first, const topology::ClusterMap& second) {
+  const auto serialize = &topology::Partition::SerializeAsString;
+  return std::ranges::equal(first.state().partitions(), second.state().partitions(), {}, serialize,
+                            serialize);
+}
+
 // The master moves the copies whether or not anybody waits.
 Status WaitUntilSettled(const sql::ClusterStatement& statement, const topology::ClusterMap& before,
                         Session& session) {
   SqlThread& thread = session.thread();
-  uint64_t map_version = 0;
+  topology::ClusterMapPointer previous;
   MonotonicTime deadline;
   while (true) {
     const topology::ClusterMapPointer map = thread.control().GetMap();
     const uint32_t unsettled_count = topology::CountUnsettledPartitions(map->state());
     if (unsettled_count == 0 && !(statement.is_forced && map->state().needs_validation()))
       return OkStatus();
-    if (std::exchange(map_version, map->version()) != map->version()) {
-      deadline = thread.GetTime() + kProgressTimeout;
+    if (previous == nullptr || previous->version() != map->version()) {
+      // Only the repair after FORCE makes progress without a change of a partition.
+      if (previous == nullptr || !HaveEqualPartitions(*previous, *map) ||
+          (statement.is_forced && map->state().needs_validation())) {
+        deadline = thread.GetTime() + kProgressTimeout;
+      }
+      previous = map;
       if (statement.is_forced && statement.kind == Kind::kAttachLeaf) {
         ForceLaterRefusals(statement, before, thread);
       }
-    } else if (thread.GetTime() > deadline) {
+    }
+    if (thread.GetTime() > deadline) {
       session.evaluation().warnings.Add(
           unsettled_count == 0
               ? MakeError(errors::kInternal,
@@ -220,14 +233,34 @@ Status ForceElection(SqlThread& thread) {
                    "start the leaves first");
 }
 
+// The master removes only an aggregator that it has declared down, which takes it a moment.
+Status WaitForFailureDetection(const sql::ClusterStatement& statement, Session& session) {
+  SqlThread& thread = session.thread();
+  const MonotonicTime deadline = thread.GetTime() + kFailureDetectionTimeout;
+  while (thread.GetTime() < deadline) {
+    const topology::ClusterStatus status = thread.QueryClusterStatus();
+    const auto is_undetected = [&](const topology::Node& node) {
+      return IsNamed(statement, node) && !node.is_down() &&
+             !status.map_versions.contains(node.id());
+    };
+    if (status.master_id == 0 || std::ranges::none_of(status.map->state().nodes(), is_undetected)) {
+      break;
+    }
+    TL_RETURN_IF_ERROR(session.Sleep(kProgressInterval));
+  }
+  return OkStatus();
+}
+
 Status SubmitCommand(const sql::ClusterStatement& statement, Session& session) {
   SqlThread& thread = session.thread();
   topology::MapChange change;
   switch (statement.kind) {
     case Kind::kAddLeaf:
       return ChangeNodes(statement, topology::NodeChange::ADD, session);
-    case Kind::kRemoveLeaf:
     case Kind::kRemoveAggregator:
+      TL_RETURN_IF_ERROR(WaitForFailureDetection(statement, session));
+      [[fallthrough]];
+    case Kind::kRemoveLeaf:
       return ChangeNodes(statement, topology::NodeChange::REMOVE, session);
     case Kind::kDetachLeaf:
       return ChangeNodes(statement, topology::NodeChange::DETACH, session);

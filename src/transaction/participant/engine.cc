@@ -354,6 +354,7 @@ void Engine::HandleDeadlockProbe(Peer&, const DeadlockProbe& message) {
 
 void Engine::HandleReportShedding(Peer& peer, const ReportShedding& message) {
   shard_.refusals.AddRefusals(RefusalCause::kQueueingDelay, message.statement_count);
+  shard_.statistics.remote_refusal_count += message.statement_count;
   shard_.load_monitor.AddRefusals(message.statement_count);
   // A coordinator that admits nothing would never learn that its limit has been raised.
   shard_.SendStatus(peer, 0, OkStatus());
@@ -411,10 +412,16 @@ void Engine::FillStatus(topology::NodeStatus& status) const {
     }
   }
   topology::RequestLoad& load = *status.add_shard_loads();
-  load.set_request_count(shard_.statistics.request_count);
-  load.set_total_duration_microseconds(shard_.statistics.total_duration /
-                                       std::chrono::microseconds(1));
+  const RequestStatistics& statistics = shard_.statistics;
   shard_.refusals.FillLoad(load);
+  // A request counts when its duration does: at its end.
+  const uint64_t refusal_count = load.shed_request_count() - statistics.remote_refusal_count;
+  statistics.reported_count =
+      std::max(statistics.reported_count,
+               static_cast<int64_t>(statistics.request_count - statistics.running_operation_count -
+                                    refusal_count));
+  load.set_request_count(statistics.reported_count);
+  load.set_total_duration_microseconds(statistics.total_duration / std::chrono::microseconds(1));
 }
 
 Peer& Engine::FindOrCreatePeer(const rpc::Message& message) {

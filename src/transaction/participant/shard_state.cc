@@ -19,11 +19,13 @@ Operation::Operation(ShardState* shard, Peer& peer, uint64_t request_id)
       request_id_(request_id),
       fencing_token_(peer.GetFencingToken(request_id)),
       start_time_(shard->environment.clock->GetMonotonicTime()) {
+  ++shard_->statistics.running_operation_count;
   // Only a malformed request repeats an id. The end of the link could not cancel the earlier one.
   if (Operation* earlier = std::exchange(peer.operations[request_id], this)) earlier->Cancel();
 }
 
 Operation::~Operation() {
+  --shard_->statistics.running_operation_count;
   shard_->statistics.total_duration += shard_->environment.clock->GetMonotonicTime() - start_time_;
   Peer* peer = FindPeer();
   if (peer == nullptr) return;

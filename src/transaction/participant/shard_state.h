@@ -126,7 +126,13 @@ struct EngineDependencies {
 
 // Since the start of the shard. See topology::RequestLoad.
 struct RequestStatistics {
+  // The requests that have arrived.
   uint64_t request_count = 0;
+  uint64_t running_operation_count = 0;
+  // The part of the shard's refusals that coordinators have made, so that no request arrived.
+  uint64_t remote_refusal_count = 0;
+  // The last reported count of answered requests, which must never decrease.
+  mutable int64_t reported_count = 0;
   Duration total_duration{};
 };
 

@@ -1,15 +1,19 @@
+import contextlib
 import json
 import os
 import re
 import signal
 import subprocess
+import tempfile
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 import pytest
 
 from tests.cluster.harness import (
+    BUILD_DIRECTORY,
     HOST,
     REPOSITORY_DIRECTORY,
     TWINLEAF,
@@ -17,6 +21,7 @@ from tests.cluster.harness import (
     run_program,
     wait_until,
 )
+from tests.cluster.operations.test_deployment import run_node
 from tests.conftest import FIRST_PORT
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
@@ -179,3 +184,67 @@ def test_page_and_metrics_follow_a_failover(start_cluster, tmp_path):
     assert page.count('class="pair degraded"') == 1
     assert "<span>leaf-0</span><span>down</span>" in page
     assert "leaf-0: leaf failed" in page
+
+
+def test_page_names_failed_nodes_that_hold_no_partitions(start_cluster, tmp_path):
+    cluster = start_cluster(aggregators=3, leaves=2, spares=1, partitions=4)
+    with cluster.connect() as connection:
+        sql = "SELECT name FROM information_schema.leaves WHERE assignment = 'spare'"
+        [(spare,)] = query(connection, sql)
+    for name in ("aggregator-2", spare):
+        cluster.kill_node(name)
+    wait_until(cluster.find_master, "a master")
+    page = render_status_page(cluster, "aggregator-1", tmp_path)
+    assert re.search(rf'id="verdict"[^>]*class="degraded">[^<]*aggregator-2, {spare} down', page)
+    assert "<span>leaf down</span>" in page
+
+
+def test_request_is_counted_with_its_duration(cluster, connection, database):
+    def count_requests():
+        report = json.loads(fetch_text(get_url(cluster, "aggregator-0", "/status.json")))
+        leaves = [leaf for pair in report["pairs"] for leaf in pair]
+        return report["sample_seconds"], sum(leaf["request_count"] for leaf in leaves)
+
+    def count_requests_in_next_sample():
+        sample_seconds = count_requests()[0]
+        wait_until(lambda: count_requests()[0] != sample_seconds, "a new sample")
+        return count_requests()[1]
+
+    def update_row():
+        with cluster.connect(database=database) as waiter:
+            query(waiter, "UPDATE t SET n = n * 2 + 1 WHERE id = 1")
+
+    waiter_count = 20
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, n BIGINT)")
+    query(connection, "INSERT INTO t VALUES (1, 0)")
+    query(connection, "BEGIN")
+    query(connection, "SELECT n FROM t WHERE id = 1 FOR UPDATE")
+    first_count = count_requests_in_next_sample()
+    with ThreadPoolExecutor(waiter_count) as executor:
+        updates = [executor.submit(update_row) for _ in range(waiter_count)]
+        sql = "SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'UPDATE t%'"
+        wait_until(lambda: query(connection, sql) == [(waiter_count,)], "the lock waits")
+        waiting_count = count_requests_in_next_sample()
+        query(connection, "COMMIT")
+    for update in updates:
+        update.result()
+    assert waiting_count - first_count < waiter_count
+    assert count_requests_in_next_sample() - waiting_count >= waiter_count
+
+
+def test_aggregator_that_has_not_joined_reports_no_cluster_metrics():
+    http_address = f"{HOST}:{FIRST_PORT + 102}"
+    options = [f"--listen={HOST}:{FIRST_PORT + 100}", f"--mysql-listen={HOST}:{FIRST_PORT + 101}"]
+    options += [f"--http-listen={http_address}", f"--join={HOST}:{FIRST_PORT + 103}"]
+
+    def try_fetch_metrics():
+        with contextlib.suppress(urllib.error.URLError):
+            return fetch_text(f"http://{http_address}/metrics")
+
+    with (
+        tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory,
+        run_node("aggregator", directory, *options),
+    ):
+        metrics = wait_until(try_fetch_metrics, "the metrics")
+    assert "twinleaf_connections " in metrics
+    assert "twinleaf_partitions_unavailable" not in metrics

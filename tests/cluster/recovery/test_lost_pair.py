@@ -53,11 +53,10 @@ def test_shared_lock_of_a_reference_table_uses_a_healthy_copy(connection_and_chi
     assert_known_bug_fixed(number == 0, f"the read gets error {number}")
 
 
-@known_bug("journal/bugs/open/lost-pair-survives-any-zone.md", is_deterministic=False)
 def test_cluster_is_not_said_to_survive_every_loss(connection_and_child_id):
     connection, _ = connection_and_child_id
     sql = "SELECT DISTINCT is_loss_survivable FROM information_schema.failure_domains"
-    assert_known_bug_fixed(query(connection, sql) != [("YES",)], "every loss is survivable")
+    assert query(connection, sql) == [("NO",)]
 
 
 @known_bug("journal/bugs/open/gtid-executed-ignores-kill.md", is_deterministic=False)

@@ -43,6 +43,73 @@ TEST_F(ClusterCommandTest, RemovalNeedsANodeOfTheNamedRole) {
   EXPECT_EQ(CountEvents("removal_started"), 0);
 }
 
+TEST_F(ClusterCommandTest, AggregatorIsRemovedDirectlyAfterItsLoss) {
+  StartSqlCluster({});
+  EXPECT_THAT(Query("REMOVE AGGREGATOR 'aggregator-1'"), HasSubstr("is running"));
+  cluster_->GetAggregator(1).LosePower();
+  Execute("REMOVE AGGREGATOR 'aggregator-1'");
+}
+
+TEST_F(ClusterCommandTest, BlockedRemovalWarnsWhileTheCatalogChanges) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  const std::unique_ptr<TestClient> writer = Connect(0);
+  writer->Query("BEGIN");
+  writer->Query("INSERT INTO t VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9), (10), (11)");
+  client_->SendQuery("REMOVE LEAF 'leaf-0'");
+  for (int index = 0; index < 7; ++index) {
+    cluster_->RunFor(10s);
+    EXPECT_THAT(Connect(1)->Query(fmt::format("CREATE DATABASE d{}", index)),
+                testing::StartsWith("OK"));
+  }
+  const MonotonicTime start_time = cluster_->client_environment().clock->GetMonotonicTime();
+  EXPECT_THAT(client_->ReadAnswer(), testing::StartsWith("OK"));
+  EXPECT_LT(cluster_->client_environment().clock->GetMonotonicTime() - start_time, 1s);
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("still being moved"));
+}
+
+TEST_F(ClusterCommandTest, NoLossIsSurvivableWithoutMostVoters) {
+  StartSqlCluster({});
+  const std::string sql =
+      "SELECT DISTINCT is_loss_survivable FROM information_schema.failure_domains";
+  EXPECT_EQ(Query(sql), "YES");
+  std::vector<SimulatedNode*> voters = GetVoters();
+  std::erase(voters, &cluster_->GetAggregator(2));
+  for (SimulatedNode* voter : std::span(voters).first(3)) voter->Kill();
+  cluster_->RunFor(2s);
+  EXPECT_EQ(Query(sql), "NO");
+}
+
+TEST_F(ClusterCommandTest, DetachedLeafIsAlwaysReportedAsReachable) {
+  StartSqlCluster({});
+  Execute("DETACH LEAF 'leaf-0'");
+  cluster_->fabric().SetLatency(1ms, 5ms);
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_EQ(Query("SELECT COUNT(map_version) FROM information_schema.leaves"), "4");
+  }
+}
+
+TEST_F(ClusterCommandTest, EventsReportRemovedVotersAndEachFailoverOnce) {
+  StartSqlCluster({});
+  cluster_->GetAggregator(1).Kill();
+  cluster_->RunFor(10s);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM information_schema.cluster_events "
+                  "WHERE kind = 'voter_removed' AND node = 'aggregator-1'"),
+            "1");
+
+  const std::vector<SimulatedNode*> pair = {&cluster_->GetLeaf(0), &cluster_->GetLeaf(1)};
+  const int64_t partition_count = CountPrimaries(*pair[0]) + CountPrimaries(*pair[1]);
+  // The master promotes the second leaf before it detects that leaf's failure.
+  pair[0]->Kill();
+  pair[1]->LosePower();
+  cluster_->RunFor(5s);
+  for (SimulatedNode* leaf : pair) cluster_->StartNode(*leaf);
+  ExpectHealthy();
+  EXPECT_EQ(Query("SELECT SUM(SUBSTRING_INDEX(detail, ' ', 1)) FROM "
+                  "information_schema.cluster_events WHERE kind = 'failover_completed'"),
+            std::to_string(partition_count));
+}
+
 TEST_F(ClusterCommandTest, NoneOfManyRemovedLeavesJoinsAgain) {
   for (const bool are_stopped : {false, true}) {
     StartSqlCluster({.leaf_count = 2, .spare_count = 36});
@@ -73,6 +140,32 @@ TEST_F(ClusterCommandTest, RemovedLeafDoesNotReplaceAnotherMachineWithItsName) {
   cluster_->RunFor(5s);
   EXPECT_NE(cluster_->GetMap().FindNode(successor.id()), nullptr);
   EXPECT_EQ(cluster_->GetMap().FindNode(cluster_->GetLeaf(2).id()), nullptr);
+}
+
+TEST_F(ClusterCommandTest, ReturnedLeafReplacesASpareInTheDomainOfItsPartner) {
+  StartSqlCluster({.leaf_count = 2});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  SimulatedNode& partner = *cluster_->FindPartner(leaf);
+  SimulatedNode& spare = cluster_->AddLeaf(/*is_spare=*/true);
+  spare.options().agent.failure_domain = partner.options().agent.failure_domain;
+  cluster_->StartNode(spare);
+  leaf.LosePower();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("leaf_replaced") == 1; }));
+  ExpectHealthy();
+  ASSERT_EQ(cluster_->FindPartner(partner), &spare);
+
+  cluster_->StartNode(leaf);
+  for (int id = 0; id < 100; ++id, cluster_->RunFor(100ms)) {
+    Execute(fmt::format("INSERT INTO t VALUES ({})", id));
+    ASSERT_EQ(Query("SELECT DISTINCT state FROM information_schema.cluster_partitions"), "healthy");
+  }
+  ExpectHealthy();
+  SimulatedNode* next_partner = cluster_->FindPartner(leaf);
+  ASSERT_THAT(next_partner, testing::AnyOf(&partner, &spare));
+  const SimulatedNode& idle_leaf = next_partner == &spare ? partner : spare;
+  EXPECT_EQ(cluster_->GetMap().FindNode(idle_leaf.id())->assignment(), topology::Node::SPARE);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "100");
 }
 
 TEST_F(ClusterCommandTest, RestoreRedundancyKeepsADetachedLeaf) {
