@@ -127,7 +127,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One retryable reply of S3 fails a backup (open)](bugs/open/backup-fails-at-retryable-reply.md)
 - [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
 - [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
-- [A blocked cluster command never returns while any table changes (open)](bugs/open/blocked-move-never-warns.md)
 - [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
 - [A cancelled takeover makes a solo leaf commit without its witnesses (open)](bugs/open/cancelled-takeover-leaves-gap.md)
 - [A large cascade must fit in memory (open)](bugs/open/cascade-does-not-spill.md)
@@ -146,7 +145,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [With the binary log on, a commit reads old rows on a leaf's event loop (open)](bugs/open/commit-reads-disk-on-loop.md)
 - [Computed results keep the display width of TINYINT(1) (open)](bugs/open/computed-tinyint-is-boolean.md)
-- [twinleaf.toml is not read as TOML (open)](bugs/open/configuration-is-not-toml.md)
 - [The source's generated ids are generated again after a cutover (open)](bugs/open/cutover-reuses-generated-ids.md)
 - [One damaged block ends the binary log (open)](bugs/open/damaged-block-ends-binary-log.md)
 - [A solo leaf with a damaged block is never replaced (open)](bugs/open/damaged-solo-leaf-blocks-takeover.md)
@@ -156,7 +154,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An object that the store loses is not listed as a gap (open)](bugs/open/deleted-archive-object.md)
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
 - [MySQL refuses some definitions of a dump (open)](bugs/open/dump-refused-by-mysql.md)
-- [SIGHUP directly after the start ends a node (open)](bugs/open/early-reload-stops-node.md)
 - [Error messages contain raw bytes (open)](bugs/open/error-messages-have-raw-bytes.md)
 - [Row expiration can resume before a dump is loaded (open)](bugs/open/expiration-during-interrupted-load.md)
 - [A cascade that always times out stops the expiration of its partition (open)](bugs/open/expiration-stops-at-slow-cascade.md)
@@ -185,7 +182,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A large or slow load ends the binary log (open)](bugs/open/long-load-ends-binary-log.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
-- [A cluster with a lost pair is said to survive the loss of any zone (open)](bugs/open/lost-pair-survives-any-zone.md)
 - [The output of mysqlbinlog fails at CREATE DATABASE (open)](bugs/open/mysqlbinlog-replay-fails.md)
 - [Two statements that release 0.4.0 accepted are refused (open)](bugs/open/new-refusals-of-stored-values.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
@@ -195,11 +191,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [A promoted standby lacks three global variables of its source (open)](bugs/open/promotion-drops-global-variables.md)
 - [PROMOTE STANDBY fails with an error that has ended (open)](bugs/open/promotion-fails-with-stale-error.md)
-- [A damaged file changes the storage engine of a leaf with one thread (open)](bugs/open/quarantine-changes-engine.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
-- [REMOVE AGGREGATOR fails directly after the exit of that aggregator (open)](bugs/open/remove-aggregator-after-stop.md)
 - [A removed aggregator reads its temporary tables as empty (open)](bugs/open/removed-aggregator-reads-empty-table.md)
 - [CHECK REPLICAS reports equal copies as different during an index build (open)](bugs/open/replicas-differ-during-index-build.md)
 - [COM_RESET_CONNECTION replaces the active roles (open)](bugs/open/reset-changes-active-roles.md)
@@ -216,19 +210,16 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A failover ends the snapshots that began during a large commit (open)](bugs/open/snapshot-lost-after-large-commit.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [A leaf that was alone during an upgrade has no witness log (open)](bugs/open/solo-leaf-of-upgrade-has-no-witness-log.md)
-- [A spare leaves both copies in one zone (open)](bugs/open/spare-keeps-pair-in-one-zone.md)
 - [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
 - [A stalled standby shows no error (open)](bugs/open/stalled-standby-has-no-error.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A standby stops advancing at large rows (open)](bugs/open/standby-stalls-at-large-rows.md)
-- [The status page shows wrong states, latencies and events (open)](bugs/open/status-page-misleads.md)
 - [Some log tails still prevent a takeover after a crash of both leaves (open)](bugs/open/tail-with-possible-effect-prevents-takeover.md)
 - [Two statements confuse a temporary table with the name that it hides (open)](bugs/open/temporary-table-hides-name.md)
 - [A statement that ends with a zero byte is refused (open)](bugs/open/trailing-zero-byte-is-refused.md)
 - [Some statements take an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
-- [An aggregator that has not joined silences three alerts (open)](bugs/open/unjoined-aggregator-masks-alerts.md)
 - [UPDATE ... SET g = DEFAULT does not compute a generated column again (open)](bugs/open/update-to-default-keeps-generated-value.md)
 - [Definitions refuse some expressions that MySQL accepts (open)](bugs/open/valid-expressions-refused-in-definitions.md)
 - [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
@@ -310,6 +301,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A removed leaf replaced a new machine with its name](bugs/fixed/control-plane/removed-leaf-replaces-successor.md)
 - [Removed leaves joined again and took partitions](bugs/fixed/control-plane/removed-leaves-rejoin.md)
 - [A leaf with a slow link or slow disk reads was not demoted](bugs/fixed/control-plane/slow-links-and-reads.md)
+- [A spare left both copies in one zone](bugs/fixed/control-plane/spare-keeps-pair-in-one-zone.md)
 - [An aggregator applied a dropped check or a replaced view](bugs/fixed/control-plane/stale-aggregator-constraints.md)
 - [A cut-off aggregator listed an old schema](bugs/fixed/control-plane/stale-schema-listing.md)
 - [A witness-only leaf got partitions](bugs/fixed/control-plane/witness-only-leaf-gets-partitions.md)
@@ -370,11 +362,14 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Two clusters overwrote each other's backup](bugs/fixed/operations/backup-of-other-cluster.md)
 - [Overlapping loads or schema changes starved a backup](bugs/fixed/operations/backup-starved-by-jobs.md)
 - [Blocked log output stopped a node](bugs/fixed/operations/blocked-log-output.md)
+- [A blocked cluster command never returned while any table changed](bugs/fixed/operations/blocked-move-never-warns.md)
+- [twinleaf.toml was not read as TOML](bugs/fixed/operations/configuration-is-not-toml.md)
 - [A pause ended the drain delay](bugs/fixed/operations/drain-delay-after-pause.md)
 - [The drain timeout did not end some transactions](bugs/fixed/operations/drain-timeout-ignored.md)
 - [A drain cut off results](bugs/fixed/operations/drain-truncates-results.md)
 - [A dump changed or could not create some views](bugs/fixed/operations/dump-of-views.md)
 - [After a dump, a view read another database's table](bugs/fixed/operations/dump-rebinds-view.md)
+- [SIGHUP directly after the start ended a node](bugs/fixed/operations/early-reload-stops-node.md)
 - [A backup that failed at its manifest kept its name](bugs/fixed/operations/failed-backup-keeps-name.md)
 - [A failed large LOAD DATA REPLACE deleted rows of a child table](bugs/fixed/operations/failed-load-deletes-children.md)
 - [KILL did not end a statement that waited for a stalled backup directory](bugs/fixed/operations/kill-with-stalled-backup-directory.md)
@@ -389,10 +384,12 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A schema change divided a small load, or swapped its columns](bugs/fixed/operations/load-split-by-schema-change.md)
 - [NOW() changed within a load](bugs/fixed/operations/load-statement-time.md)
 - [A subquery of LOAD DATA had another value in each batch](bugs/fixed/operations/load-subquery-changes.md)
+- [A cluster with a lost pair was said to survive the loss of any zone](bugs/fixed/operations/lost-pair-survives-any-zone.md)
 - [A table name forged a log line](bugs/fixed/operations/name-forged-log-line.md)
 - [The package had the previous version and lacked the alert rules](bugs/fixed/operations/package-contents.md)
 - [PROMOTE STANDBY dropped all writes since the source's FINALIZE UPGRADE](bugs/fixed/operations/promotion-drops-writes-of-later-version.md)
 - [A refused upgrade kept the former release from starting](bugs/fixed/operations/refused-catalog-marks-directory.md)
+- [REMOVE AGGREGATOR failed directly after the exit of that aggregator](bugs/fixed/operations/remove-aggregator-after-stop.md)
 - [RESTORE got error 1197 on an idle cluster](bugs/fixed/operations/restore-exceeds-budget.md)
 - [RESTORE of many tables stopped both leaves](bugs/fixed/operations/restore-exhausts-descriptors.md)
 - [RESTORE kept a foreign key whose parent had changed](bugs/fixed/operations/restore-mismatched-parent.md)
@@ -402,6 +399,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A restored default named its former database](bugs/fixed/operations/restored-qualified-default.md)
 - [--s3-ca-file still trusted the system's authorities](bugs/fixed/operations/s3-ca-file-kept-system-authorities.md)
 - [A stalled backup directory prevented every failover](bugs/fixed/operations/stalled-backup-directory.md)
+- [The status page showed wrong states, latencies and events](bugs/fixed/operations/status-page-misleads.md)
+- [An aggregator that had not joined silenced three alerts](bugs/fixed/operations/unjoined-aggregator-masks-alerts.md)
 - [The upgrade of collations filled the disk of a leaf whose partner had failed](bugs/fixed/operations/upgrade-continues-during-outage.md)
 - [The upgrade of collations merged the children of distinct parents](bugs/fixed/operations/upgrade-merges-children.md)
 
@@ -681,6 +680,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf without room for a compaction exited, was not demoted, or was never readmitted](bugs/fixed/storage/compaction-without-space.md)
 - [A leaf whose compaction met a damaged block stayed degraded](bugs/fixed/storage/damaged-leaf-never-rebuilt.md)
 - [The disk reserve stopped leaves, and kept deleted rows](bugs/fixed/storage/disk-reserve-blocks-recovery.md)
+- [A damaged file changed the storage engine of a leaf with one thread](bugs/fixed/storage/quarantine-changes-engine.md)
 - [One damaged block cost all only copies of a shard](bugs/fixed/storage/quarantine-of-only-copies.md)
 - [The remains of a deleted copy could catch up with rows of their own](bugs/fixed/storage/remains-of-deleted-copy.md)
 - [The log for an absent partner filled the survivor's disk](bugs/fixed/storage/retained-log-fills-disk.md)
