@@ -21,7 +21,11 @@ bool IsValidRange(uint64_t first, uint64_t last) {
   return first >= 1 && first <= last && last < INT64_MAX;
 }
 
-// Reads "UUID:1-5:7".
+// The first and the last of the eight bytes that count the UUIDs of a binary form with tags.
+constexpr uint64_t kTaggedFormatMask = 0xff000000000000ff;
+constexpr uint64_t kTaggedFormat = 0x0100000000000001;
+
+// Reads "UUID:1-5:7:tag:1".
 bool ParseUuidRanges(absl::string_view text, GtidSet& set) {
   const std::vector<absl::string_view> fields = absl::StrSplit(text, ':');
   std::string digits(absl::StripAsciiWhitespace(fields[0]));
@@ -29,8 +33,13 @@ bool ParseUuidRanges(absl::string_view text, GtidSet& set) {
   if (digits.size() != 2 * kUuidSize || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
     return false;
   }
-  const std::string uuid = absl::HexStringToBytes(digits);
+  std::string uuid = absl::HexStringToBytes(digits);
   for (size_t i = 1; i < fields.size(); ++i) {
+    if (const std::string tag = absl::AsciiStrToLower(absl::StripAsciiWhitespace(fields[i]));
+        IsValidGtidTag(tag)) {
+      uuid = uuid.substr(0, kUuidSize) + tag;
+      continue;
+    }
     const std::vector<absl::string_view> bounds =
         absl::StrSplit(fields[i], absl::MaxSplits('-', 1));
     uint64_t first = 0;
@@ -47,9 +56,15 @@ bool ParseUuidRanges(absl::string_view text, GtidSet& set) {
 }  // namespace
 
 std::string FormatUuid(std::string_view uuid) {
-  std::string text = absl::BytesToHexString({uuid.data(), uuid.size()});
+  std::string text = absl::BytesToHexString({uuid.data(), std::min(uuid.size(), kUuidSize)});
   for (const size_t offset : {20, 16, 12, 8}) text.insert(offset, 1, '-');
   return text;
+}
+
+bool IsValidGtidTag(std::string_view tag) {
+  constexpr size_t kMaxTagSize = 32;
+  return !tag.empty() && tag.size() <= kMaxTagSize && !absl::ascii_isdigit(tag[0]) &&
+         tag.find_first_not_of("abcdefghijklmnopqrstuvwxyz_0123456789") == std::string_view::npos;
 }
 
 StatusOr<GtidSet> GtidSet::Parse(std::string_view text) {
@@ -66,9 +81,14 @@ StatusOr<GtidSet> GtidSet::Parse(std::string_view text) {
 StatusOr<GtidSet> GtidSet::Decode(std::string_view bytes) {
   GtidSet set;
   ByteReader reader(bytes);
-  for (auto uuid_count = reader.ReadFixed<uint64_t>(); uuid_count > 0 && reader.ok();
-       --uuid_count) {
-    const std::string uuid(reader.ReadRaw(kUuidSize));
+  auto uuid_count = reader.ReadFixed<uint64_t>();
+  const bool has_tags = (uuid_count & kTaggedFormatMask) == kTaggedFormat;
+  if (has_tags) uuid_count = (uuid_count & ~kTaggedFormatMask) >> 8;
+  for (; uuid_count > 0 && reader.ok(); --uuid_count) {
+    std::string uuid(reader.ReadRaw(kUuidSize));
+    const std::string_view tag = reader.ReadRaw(has_tags ? reader.ReadFixed<uint8_t>() / 2 : 0);
+    if (!tag.empty() && !IsValidGtidTag(tag)) reader.MarkFailed();
+    uuid += tag;
     for (auto count = reader.ReadFixed<uint64_t>(); count > 0 && reader.ok(); --count) {
       const auto first = reader.ReadFixed<uint64_t>();
       const uint64_t last = reader.ReadFixed<uint64_t>() - 1;
@@ -76,7 +96,7 @@ StatusOr<GtidSet> GtidSet::Decode(std::string_view bytes) {
     }
   }
   if (reader.ok() && reader.empty()) return set;
-  return MakeError(errors::kMalformedGtidSet, "The GTID set is malformed, or has tags");
+  return MakeError(errors::kMalformedGtidSet, "The GTID set is malformed");
 }
 
 std::string GtidSet::Format() const {
@@ -84,8 +104,11 @@ std::string GtidSet::Format() const {
   std::string_view previous_uuid;
   for (const auto& [start, last] : ranges_) {
     const auto& [uuid, first] = start;
-    if (std::exchange(previous_uuid, uuid) != uuid) {
+    if (previous_uuid.substr(0, kUuidSize) != uuid.substr(0, kUuidSize)) {
       text += (text.empty() ? "" : ",\n") + FormatUuid(uuid);
+    }
+    if (std::exchange(previous_uuid, uuid) != uuid && uuid.size() > kUuidSize) {
+      text += ":" + uuid.substr(kUuidSize);
     }
     text += first == last ? fmt::format(":{}", first) : fmt::format(":{}-{}", first, last);
   }
@@ -100,9 +123,13 @@ std::string GtidSet::Encode() const {
   }
   std::string bytes;
   ByteWriter writer(&bytes);
-  writer.WriteFixed<uint64_t>(bounds_by_uuid.size());
+  const bool has_tags = HasTags();
+  const uint64_t uuid_count = bounds_by_uuid.size();
+  writer.WriteFixed<uint64_t>(has_tags ? uuid_count << 8 | kTaggedFormat : uuid_count);
   for (const auto& [uuid, bounds] : bounds_by_uuid) {
-    writer.WriteRaw(uuid);
+    writer.WriteRaw(uuid.substr(0, kUuidSize));
+    if (has_tags) writer.WriteFixed<uint8_t>(2 * (uuid.size() - kUuidSize));
+    writer.WriteRaw(uuid.substr(kUuidSize));
     writer.WriteFixed<uint64_t>(bounds.size() / 2);
     for (const uint64_t bound : bounds) writer.WriteFixed(bound);
   }
@@ -143,14 +170,21 @@ void GtidSet::SubtractSet(const GtidSet& other) {
 }
 
 void GtidSet::RetainServersOf(const GtidSet& other) {
-  std::erase_if(ranges_,
-                [&](const auto& range) { return other.GetLastNumber(range.first.first) == 0; });
+  const std::set<std::string> uuids = other.ListUuids();
+  std::erase_if(ranges_, [&](const auto& range) {
+    return !uuids.contains(range.first.first.substr(0, kUuidSize));
+  });
 }
 
 std::set<std::string> GtidSet::ListUuids() const {
   std::set<std::string> uuids;
-  for (const auto& [start, last] : ranges_) uuids.insert(start.first);
+  for (const auto& [start, last] : ranges_) uuids.insert(start.first.substr(0, kUuidSize));
   return uuids;
+}
+
+bool GtidSet::HasTags() const {
+  return std::ranges::any_of(
+      ranges_, [](const auto& range) { return range.first.first.size() > kUuidSize; });
 }
 
 bool GtidSet::Contains(const std::string& uuid, uint64_t number) const {

@@ -13,11 +13,14 @@ namespace twinleaf {
 
 inline constexpr size_t kUuidSize = 16;
 
-// Returns the usual text of the kUuidSize bytes `uuid`.
+// Returns the usual text of the first kUuidSize bytes of `uuid`.
 std::string FormatUuid(std::string_view uuid);
 
-// A set of MySQL's global transaction identifiers (GTIDs), without tags. A GTID is the UUID of a
-// server, as kUuidSize bytes, and a number from 1.
+// Returns whether `tag` can be the tag of a GTID, and is in lower case.
+bool IsValidGtidTag(std::string_view tag);
+
+// A set of MySQL's global transaction identifiers (GTIDs). A GTID is the UUID of a server, as
+// kUuidSize bytes, an optional tag, and a number from 1. A `uuid` parameter ends with the tag.
 class GtidSet {
  public:
   // These read MySQL's text and binary forms. They fail with errors::kMalformedGtidSet.
@@ -39,7 +42,9 @@ class GtidSet {
   uint64_t FindFirstMissingNumber(const std::string& uuid) const;
   // Returns zero if the set has no number of `uuid`.
   uint64_t GetLastNumber(const std::string& uuid) const;
+  // Returns the servers, without tags.
   std::set<std::string> ListUuids() const;
+  bool HasTags() const;
   bool operator==(const GtidSet&) const = default;
   bool empty() const { return ranges_.empty(); }
 

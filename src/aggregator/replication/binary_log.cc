@@ -144,9 +144,17 @@ GtidSet GetImportedGtids(const Metadata& metadata) {
       .value_or(GtidSet());
 }
 
-Status AddImportedGtids(GtidSet gtids, const Metadata& metadata, catalog::CatalogEditor& editor) {
+Status AddImportedGtids(GtidSet gtids, const Metadata& metadata, ClusterVersion active_version,
+                        catalog::CatalogEditor& editor) {
+  constexpr size_t kMaxBaselineSize = 4096;
   gtids.AddSet(GetImportedGtids(metadata));
   const Value text = Value::String(gtids.Format());
+  if (active_version < cluster_version::kSafetyFixes &&
+      (gtids.HasTags() || text.GetString().size() > kMaxBaselineSize)) {
+    return MakeUnsupportedError(
+        fmt::format("gtid_purged with tags or of more than {} bytes before FINALIZE UPGRADE",
+                    kMaxBaselineSize));
+  }
   TL_RETURN_IF_ERROR(SystemVariables().Set("gtid_purged", text));
   PutGlobalVariable("gtid_purged", text, editor);
   return OkStatus();

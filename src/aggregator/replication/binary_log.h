@@ -16,7 +16,8 @@ Status SetBinaryLogging(bool is_enabled, Session& session);
 
 // The transactions of other servers that SET GLOBAL gtid_purged has declared part of the data.
 GtidSet GetImportedGtids(const Metadata& metadata);
-Status AddImportedGtids(GtidSet gtids, const Metadata& metadata, catalog::CatalogEditor& editor);
+Status AddImportedGtids(GtidSet gtids, const Metadata& metadata, ClusterVersion active_version,
+                        catalog::CatalogEditor& editor);
 
 // Returns nothing unless the binary log determines the variable `name`. It can wait.
 StatusOr<std::optional<Value>> FindBinaryLogVariable(std::string_view name,

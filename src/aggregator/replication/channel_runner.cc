@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -19,8 +20,8 @@
 #include "ddl/context.h"
 #include "ddl/parallel.h"
 #include "mysql/secret.h"
-#include "sql/lexer.h"
-#include "types/utf8.h"
+#include "sql/formatter.h"
+#include "types/format.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -29,7 +30,6 @@ using namespace std::chrono_literals;
 using binlog::SourceTransaction;
 
 constexpr Duration kPollPeriod = 10ms;
-constexpr Duration kStatusPeriod = 1s;
 constexpr Duration kReconnectDelay = 500ms;
 // Of the row events of one commit. A larger transaction of the source is not divided.
 constexpr size_t kMaxBatchSize = 256 << 10;
@@ -39,16 +39,16 @@ constexpr const char* kRowSettings =
     "SET sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO', time_zone = 'SYSTEM', "
     "timestamp = 0, collation_connection = 'utf8mb4_0900_ai_ci'";
 
-// Returns whether `text` concerns only the accounts or the storage of the source.
-bool IsLocalToSource(std::string_view text) {
-  constexpr std::string_view kVerbs[] = {"analyze", "flush",  "grant", "optimize",
-                                         "repair",  "revoke", "set"};
-  constexpr std::string_view kObjects[] = {"instance", "role", "user"};
-  sql::Lexer lexer(text, {});
-  const std::string verb = ToLowerAscii(lexer.ReadToken().text);
-  return std::ranges::count(kVerbs, verb) != 0 ||
-         (verb != "truncate" &&
-          std::ranges::count(kObjects, ToLowerAscii(lexer.ReadToken().text)) != 0);
+// Fails if the channel must stop, whatever its source sends.
+Status CheckCanRun(SqlThread& thread, const ReplicationChannel& channel) {
+  TL_RETURN_IF_ERROR(CheckChannelPosition(thread, channel));
+  const MetadataPointer metadata = thread.GetMetadata();
+  const Account* account = metadata->accounts.Find(channel.account_name(), channel.account_host());
+  if (account != nullptr && account->id() == channel.account_id()) return OkStatus();
+  return MakeError(errors::kUnknownDefiner,
+                   "The account '{}'@'{}', which has started the channel, no longer exists. Run "
+                   "START REPLICA with another account",
+                   channel.account_name(), channel.account_host());
 }
 
 // Returns whether another connection has applied the first transactions of `batch`, which
@@ -71,28 +71,24 @@ class ChannelApplier {
         unbatched_count_(unbatched_count) {}
 
   Status ApplyWhile(absl::FunctionRef<bool()> should_continue) {
+    TL_RETURN_IF_ERROR(CheckCanRun(thread_, channel_));
     TL_RETURN_IF_ERROR(session_.Execute(kRowSettings).status());
     TL_ASSIGN_OR_RETURN(GtidSet known_gtids, ReadAppliedGtids(session_));
     known_gtids.AddSet(GetImportedGtids(*thread_.GetMetadata()));
-    const uint64_t channel_hash = thread_.control().GetMap()->state().cluster_id() ^
-                                  std::hash<std::string>()(channel_.name());
-    binlog::SourceConnection connection(
-        {channel_.host(), channel_.port(), channel_.user(),
-         mysql::DecryptSecret(channel_.encrypted_password(),
-                              thread_.options().get_cluster_secrets())
-             .value_or(""),
-         channel_.requires_tls(), channel_.certificate_authority(),
-         static_cast<uint32_t>(channel_hash) | 1U << 31},
-        known_gtids);
+    TL_ASSIGN_OR_RETURN(binlog::SourceOptions options, MakeSourceOptions());
+    connection_.emplace(std::move(options), known_gtids);
+    // A heartbeat that has waited in the queue may be followed by further events.
+    bool follows_heartbeat = false;
     while (should_continue()) {
-      TL_ASSIGN_OR_RETURN(const std::vector<std::string> events, connection.TakeEvents());
+      TL_RETURN_IF_ERROR(CheckCanRun(thread_, channel_));
+      TL_ASSIGN_OR_RETURN(const std::vector<std::string> events, connection_->TakeEvents());
       for (const std::string& event : events) TL_RETURN_IF_ERROR(AddEvent(event));
       TL_RETURN_IF_ERROR(CommitBatch());
-      if (events.empty()) {
-        io::SleepFiber(kPollPeriod);
-      } else if (thread_.GetTime() >= next_status_time_ && decoder_.buffered_size() == 0) {
+      if (events.empty() && follows_heartbeat && thread_.GetTime() >= next_status_time_) {
         TL_RETURN_IF_ERROR(WriteLag(0s));
       }
+      follows_heartbeat = !events.empty() && binlog::IsHeartbeat(events.back());
+      if (events.empty() || follows_heartbeat) io::SleepFiber(kPollPeriod);
     }
     return OkStatus();
   }
@@ -112,8 +108,47 @@ class ChannelApplier {
     return identity;
   }
 
-  Status CheckBatchIsUnapplied() {
+  StatusOr<binlog::SourceOptions> MakeSourceOptions() const {
+    const std::optional<std::string> password = mysql::DecryptSecret(
+        channel_.encrypted_password(), thread_.options().get_cluster_secrets());
+    if (!password) {
+      return MakeError(errors::kRetryable,
+                       "SOURCE_PASSWORD was set under an unknown cluster secret; set it again");
+    }
+    const uint64_t channel_hash = thread_.control().GetMap()->state().cluster_id() ^
+                                  std::hash<std::string>()(channel_.name());
+    return binlog::SourceOptions{channel_.host(),
+                                 channel_.port(),
+                                 channel_.user(),
+                                 *password,
+                                 channel_.requires_tls(),
+                                 channel_.certificate_authority(),
+                                 static_cast<uint32_t>(channel_hash) | 1U << 31};
+  }
+
+  binlog::RowApplier::Target MakeRowTarget() {
+    return {
+        .execute = [this](const std::string& text) { return session_.ExecuteWithDocuments(text); },
+        .count_warnings = [this] { return session_.session().evaluation().warnings.count(); },
+        .advance_sequence =
+            [this](const catalog::Table& table, uint32_t position, uint64_t value) {
+              return thread_.server().sequences.AdvancePast(thread_.data_client(),
+                                                            {table, position}, value);
+            }};
+  }
+
+  StatusOr<bool> HasRow(const catalog::Table& table, std::string_view condition) {
     InternalSession session(&thread_, MakeChannelIdentity(channel_));
+    TL_ASSIGN_OR_RETURN(
+        const std::string result,
+        session.QueryText(fmt::format("SELECT 1 FROM {}.{} WHERE {} LIMIT 1",
+                                      sql::QuoteIdentifier(table.database),
+                                      sql::QuoteIdentifier(table.name), condition)));
+    return !result.empty();
+  }
+
+  Status CheckBatchIsUnapplied() {
+    InternalSession session(&thread_, MakeProgressIdentity());
     TL_ASSIGN_OR_RETURN(const bool is_applied, WasAppliedBefore(FormatBatch(), session));
     if (!is_applied) return OkStatus();
     return MakeError(errors::kRetryable, "Another connection has applied {}", FormatBatch());
@@ -130,8 +165,8 @@ class ChannelApplier {
   void AddGtid(const SourceTransaction& transaction) {
     ++batch_transaction_count_;
     if (transaction.number == 0) return;
-    batch_gtids_[transaction.uuid].AddRange(transaction.uuid, transaction.number,
-                                            transaction.number);
+    batch_gtids_[transaction.uuid.substr(0, kUuidSize)].AddRange(
+        transaction.uuid, transaction.number, transaction.number);
   }
 
   Status AddEvent(std::string_view event) {
@@ -145,12 +180,17 @@ class ChannelApplier {
     if (transaction->statement) TL_RETURN_IF_ERROR(CommitBatch());
     const bool starts_batch = batch_gtids_.empty();
     AddGtid(*transaction);
+    if (transaction->uuid.size() > kUuidSize &&
+        thread_.GetClusterVersion() < cluster_version::kSafetyFixes) {
+      return MakeUnsupportedError("tagged GTIDs before FINALIZE UPGRADE");
+    }
     source_time_ = transaction->time;
     if (transaction->statement)
-      TL_RETURN_IF_ERROR(ApplyStatement(transaction->uuid, *transaction->statement));
+      TL_RETURN_IF_ERROR(
+          ApplyStatement(transaction->uuid.substr(0, kUuidSize), *transaction->statement));
     if (starts_batch) TL_RETURN_IF_ERROR(BeginBatch());
     for (const binlog::SourceRowsEvent& rows : transaction->row_events) {
-      if (rows.table->database == "mysql" || rows.table->database == "sys") continue;
+      if (binlog::IsSystemDatabase(rows.table->database)) continue;
       const catalog::CatalogPointer catalog = thread_.GetMetadata()->catalog;
       TL_RETURN_IF_ERROR(rows_.AddEvent(rows, *catalog));
       batch_size_ += rows.body.size();
@@ -163,18 +203,27 @@ class ChannelApplier {
   }
 
   Status ApplyStatement(const std::string& source_uuid, const binlog::SourceStatement& statement) {
-    if (IsLocalToSource(statement.text)) return OkStatus();
+    if (statement.IsLocalToSource()) return OkStatus();
     // The tables also have the rows of other sources.
     if (channel_.ignores_statements()) return statement.CheckKeepsRows();
-    TL_ASSIGN_OR_RETURN(const std::string text,
-                        statement.TranslateSchemaChange(*thread_.GetMetadata()->catalog));
+    const catalog::CatalogPointer catalog = thread_.GetMetadata()->catalog;
+    const std::optional<std::string> time_zone =
+        statement.uses_system_time_zone ? connection_->GetSystemTimeZone() : statement.time_zone;
+    TL_ASSIGN_OR_RETURN(
+        const std::string text,
+        statement.TranslateSchemaChange(
+            {*catalog, time_zone.has_value(), std::bind_front(&ChannelApplier::HasRow, this)}));
     TL_RETURN_IF_ERROR(WriteLag(GetLag()));
     TL_RETURN_IF_ERROR(rows_.SetForeignKeyChecks(statement.checks_foreign_keys));
     TL_RETURN_IF_ERROR(session_.Execute(statement.FormatSettings()).status());
+    if (statement.uses_system_time_zone && time_zone) {
+      TL_RETURN_IF_ERROR(session_.Execute("SET time_zone = " + QuoteString(*time_zone)).status());
+    }
     session_.session().set_database(statement.database);
     shared_statement_.source = source_uuid;
     // A source repeats its GTIDs after RESET BINARY LOGS AND GTIDS.
     shared_statement_.id = FormatBatch() + statement.FormatSettings() + text;
+    TL_RETURN_IF_ERROR(CheckChannelPosition(thread_, channel_));
     TL_RETURN_IF_ERROR(session_.Execute(text).status());
     return session_.Execute(kRowSettings).status();
   }
@@ -182,9 +231,8 @@ class ChannelApplier {
   Duration GetLag() const { return thread_.environment().clock->GetWallTime() - source_time_; }
 
   Status WriteLag(Duration lag) {
-    next_status_time_ = thread_.GetTime() + kStatusPeriod;
-    return WriteChannelStatus(
-        channel_, {.lag_seconds = std::to_string(std::max<int64_t>(lag / 1s, 0))}, session_);
+    next_status_time_ = thread_.GetTime() + kChannelStatusPeriod;
+    return WriteChannelStatus(channel_, {.lag = lag}, session_);
   }
 
   // The lock of the channel's row makes two threads that run it take turns.
@@ -198,6 +246,8 @@ class ChannelApplier {
     for (const auto& [uuid, gtids] : batch_gtids_)
       TL_RETURN_IF_ERROR(AddAppliedGtids(uuid, gtids, session_));
     TL_RETURN_IF_ERROR(rows_.Flush());
+    // The writes have reached the current primaries, so the map has their forced recoveries.
+    TL_RETURN_IF_ERROR(CheckChannelPosition(thread_, channel_));
     TL_RETURN_IF_ERROR(session_.Execute("COMMIT").status());
     batch_gtids_.clear();
     batch_size_ = 0;
@@ -212,7 +262,8 @@ class ChannelApplier {
   InternalSession session_;
   size_t unbatched_count_;
   binlog::EventDecoder decoder_;
-  binlog::RowApplier rows_{[this](const std::string& text) { return session_.Execute(text); }};
+  std::optional<binlog::SourceConnection> connection_;
+  binlog::RowApplier rows_{MakeRowTarget()};
   std::map<std::string, GtidSet> batch_gtids_;  // By UUID.
   size_t batch_size_ = 0;
   size_t batch_transaction_count_ = 0;
@@ -222,39 +273,78 @@ class ChannelApplier {
   io::TimeSlice time_slice_;
 };
 
-Status StopChannel(SqlThread& thread, ReplicationChannel channel, const Status& error,
+// Applies `edit` to the newest entry of `channel`, unless its run has ended.
+Status EditRunningChannel(SqlThread& thread, const ReplicationChannel& channel,
+                          absl::FunctionRef<void(const Metadata&, ReplicationChannel&)> edit) {
+  return thread.ChangeCatalog(
+      [&](const Metadata& metadata, catalog::CatalogEditor& editor) -> Status {
+        TL_ASSIGN_OR_RETURN(ChannelMap channels, ReadChannels(thread));
+        ReplicationChannel& stored = channels[channel.name()];
+        if (stored.run_id() != channel.run_id()) return OkStatus();
+        edit(metadata, stored);
+        PutChannel(stored, editor);
+        return OkStatus();
+      });
+}
+
+Status StopChannel(SqlThread& thread, const ReplicationChannel& channel, const Status& error,
                    const std::string& failed_batch) {
   constexpr size_t kMaxMessageSize = 1024;
-  const uint64_t run_id = channel.run_id();
-  channel.set_run_id(0);
-  channel.set_error_number(GetErrorCode(error).number);
-  channel.set_error_message(fmt::format("{}{}{}", GetMessage(error).substr(0, kMaxMessageSize),
-                                        failed_batch.empty() ? "" : "; while applying ",
-                                        failed_batch));
   spdlog::warn("replication channel '{}' stops with error {}", channel.name(),
-               channel.error_number());
-  return thread.ChangeCatalog([&](const Metadata&, catalog::CatalogEditor& editor) -> Status {
-    TL_ASSIGN_OR_RETURN(ChannelMap channels, ReadChannels(thread));
-    if (channels[channel.name()].run_id() == run_id) PutChannel(channel, editor);
-    return OkStatus();
+               GetErrorCode(error).number);
+  return EditRunningChannel(thread, channel, [&](const Metadata&, ReplicationChannel& stored) {
+    stored.set_run_id(0);
+    stored.set_has_lost_position(!CheckChannelPosition(thread, stored).ok());
+    stored.set_error_number(GetErrorCode(error).number);
+    stored.set_error_message(fmt::format("{}{}{}", GetMessage(error).substr(0, kMaxMessageSize),
+                                         failed_batch.empty() ? "" : "; while applying ",
+                                         failed_batch));
   });
+}
+
+// Continues a channel that release 0.4.0 has started, or the source of a promoted standby.
+Status AdoptChannel(SqlThread& thread, const ReplicationChannel& channel) {
+  return EditRunningChannel(
+      thread, channel, [&](const Metadata& metadata, ReplicationChannel& stored) {
+        // A promotion keeps the standby's own account in place of the source's.
+        const Account* account =
+            metadata.accounts.Find(stored.account_name(), stored.account_host());
+        if (stored.cluster_id() != 0 && !IsBoundToCluster(thread, stored) && account != nullptr &&
+            CheckPrivileges(*account, privilege::kSuper).ok()) {
+          stored.set_account_id(account->id());
+        }
+        BindToCluster(thread, stored);
+      });
 }
 
 // The caller repeats it for as long as the channel is started, so errors of the reports are
 // ignored. Returns the `unbatched_count` for the next call, which finds the failing transaction of
 // a batch. An operator who skips the transactions of the error then loses no others.
-size_t RunConnection(SqlThread& thread, const ReplicationChannel& channel, size_t unbatched_count,
-                     absl::FunctionRef<bool()> should_continue) {
+size_t RunConnection(SqlThread& thread, const std::string& name, uint64_t run_id,
+                     size_t unbatched_count, absl::FunctionRef<bool()> should_continue) {
+  // The entry changes during a run, as when its password is encrypted with another secret.
+  const ReplicationChannel channel = ReadChannels(thread).value_or(ChannelMap())[name];
+  if (channel.run_id() != run_id || !IsBoundToCluster(thread, channel)) {
+    if (channel.run_id() == run_id) AdoptChannel(thread, channel).IgnoreError();
+    io::SleepFiber(kReconnectDelay);
+    return 0;
+  }
   auto applier = std::make_unique<ChannelApplier>(thread, channel, unbatched_count);
   const Status status = applier->ApplyWhile(should_continue);
   const size_t failed_count = applier->batch_transaction_count();
   const std::string failed_batch = std::exchange(applier, nullptr)->FormatBatch();
   if (status.ok()) return 0;
-  InternalSession session(&thread, MakeChannelIdentity(channel));
+  if (const Status refusal = CheckCanRun(thread, channel); !refusal.ok()) {
+    StopChannel(thread, channel, refusal, "").IgnoreError();
+    io::SleepFiber(kReconnectDelay);
+    return 0;
+  }
+  InternalSession session(&thread, MakeProgressIdentity());
   WriteChannelStatus(channel, {std::string(GetMessage(status))}, session).IgnoreError();
   io::SleepFiber(kReconnectDelay);
+  // If another thread has taken over, it meets any permanent error itself.
   if (ddl::IsTransient(status) || HasErrorCode(status, errors::kNoMaster) ||
-      WasAppliedBefore(failed_batch, session).value_or(true)) {
+      WasAppliedBefore(failed_batch, session).value_or(true) || !should_continue()) {
     return 0;
   }
   if (failed_count <= 1) StopChannel(thread, channel, status, failed_batch).IgnoreError();
@@ -277,10 +367,10 @@ void ChannelRunner::StartAssignedChannels() {
     if (id == 0 || !binlog::IsAssignedToThread(thread_->schema_service().resources(), id)) continue;
     assigned_ids_.insert(id);
     if (!running_ids_.insert(id).second) continue;
-    fibers_.Start([this, id, channel = entry.second] {
+    fibers_.Start([this, id, name = entry.first] {
       const auto is_assigned = [&] { return assigned_ids_.contains(id); };
       for (size_t unbatched_count = 0; is_assigned();) {
-        unbatched_count = RunConnection(*thread_, channel, unbatched_count, is_assigned);
+        unbatched_count = RunConnection(*thread_, name, id, unbatched_count, is_assigned);
       }
       running_ids_.erase(id);
     });

@@ -1,5 +1,9 @@
 #include "aggregator/replication/channel_store.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "binlog/schema_statements.h"
@@ -12,6 +16,30 @@ namespace {
 using binlog::kReplicationDatabase;
 
 constexpr std::string_view kChannelPrefix = "replication_channel/";
+
+// The column lag_seconds has the lag. Since cluster_version::kSafetyFixes, a space and the Unix
+// time of the write follow.
+std::string FormatLag(std::optional<Duration> lag, const SqlThread& thread) {
+  using std::chrono::seconds;
+  constexpr int64_t kMaxLagSeconds = 999'999'999;
+  if (!lag) return "";
+  const int64_t lag_seconds = std::clamp<int64_t>(*lag / seconds(1), 0, kMaxLagSeconds);
+  if (thread.GetClusterVersion() < cluster_version::kSafetyFixes)
+    return fmt::to_string(lag_seconds);
+  const Duration now = thread.environment().clock->GetWallTime().time_since_epoch();
+  return fmt::format("{} {}", lag_seconds, std::chrono::ceil<seconds>(now).count());
+}
+
+std::optional<Duration> ParseLag(const std::string& text, const SqlThread& thread) {
+  using std::chrono::seconds;
+  const std::pair<std::string, std::string> fields = absl::StrSplit(text, ' ');
+  uint32_t lag_seconds = 0;
+  uint32_t write_time = 0;
+  if (!absl::SimpleAtoi(fields.first, &lag_seconds)) return std::nullopt;
+  if (!absl::SimpleAtoi(fields.second, &write_time)) return seconds(lag_seconds);
+  const Duration age = thread.environment().clock->GetWallTime() - WallTime(seconds(write_time));
+  return seconds(lag_seconds) + (age >= 2 * kChannelStatusPeriod ? age : Duration::zero());
+}
 
 }  // namespace
 
@@ -39,6 +67,31 @@ Identity MakeChannelIdentity(const ReplicationChannel& channel) {
           .account_host = channel.account_host(),
           .account_id = channel.account_id(),
           .is_replication_applier = true};
+}
+
+Identity MakeProgressIdentity() { return {.is_replication_applier = true}; }
+
+bool IsBoundToCluster(const SqlThread& thread, const ReplicationChannel& channel) {
+  return channel.cluster_id() == thread.control().GetMap()->state().cluster_id();
+}
+
+void BindToCluster(const SqlThread& thread, ReplicationChannel& channel) {
+  if (IsBoundToCluster(thread, channel)) return;
+  const topology::ClusterMapPointer map = thread.control().GetMap();
+  channel.set_cluster_id(map->state().cluster_id());
+  channel.set_loss_epoch_sum(topology::SumLossEpochs(map->state()));
+}
+
+Status CheckChannelPosition(const SqlThread& thread, const ReplicationChannel& channel) {
+  const uint64_t loss_epoch_sum = topology::SumLossEpochs(thread.control().GetMap()->state());
+  if (!channel.has_lost_position() &&
+      (!IsBoundToCluster(thread, channel) || channel.loss_epoch_sum() == loss_epoch_sum)) {
+    return OkStatus();
+  }
+  return MakeError(errors::kBinaryLogUnreadable,
+                   "After a forced recovery, channel '{}' could repeat or skip transactions. Run "
+                   "RESET REPLICA ALL, load a new dump of its source, and create the channel again",
+                   channel.name());
 }
 
 Status CreateProgressTables(InternalSession& session) {
@@ -101,7 +154,8 @@ Status WriteChannelStatus(const ReplicationChannel& channel, const ChannelStatus
                           "UPDATE {}.channels SET connection_error = {}, lag_seconds = '{}', "
                           "update_count = update_count + 1 WHERE name = {} AND run_id = {}",
                           kReplicationDatabase, FormatStringLiteral(status.connection_error),
-                          status.lag_seconds, QuoteString(channel.name()), channel.run_id())));
+                          FormatLag(status.lag, session.session().thread()),
+                          QuoteString(channel.name()), channel.run_id())));
   if (row_count == 1) return OkStatus();
   return MakeError(errors::kRetryable, "The channel '{}' is being started or stopped",
                    channel.name());
@@ -114,7 +168,8 @@ StatusOr<ChannelStatus> ReadChannelStatus(const std::string& name, InternalSessi
   };
   ChannelStatus status;
   TL_ASSIGN_OR_RETURN(status.connection_error, read_column("connection_error"));
-  TL_ASSIGN_OR_RETURN(status.lag_seconds, read_column("lag_seconds"));
+  TL_ASSIGN_OR_RETURN(const std::string lag_text, read_column("lag_seconds"));
+  status.lag = ParseLag(lag_text, session.session().thread());
   return status;
 }
 

@@ -1,7 +1,9 @@
 #ifndef TWINLEAF_AGGREGATOR_REPLICATION_CHANNEL_STORE_H_
 #define TWINLEAF_AGGREGATOR_REPLICATION_CHANNEL_STORE_H_
 
+#include <chrono>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -21,6 +23,15 @@ void DeleteChannel(std::string_view name, catalog::CatalogEditor& editor);
 
 // Returns the identity with which a channel that has been started applies changes.
 Identity MakeChannelIdentity(const ReplicationChannel& channel);
+// Returns an identity that needs no account, and has privileges only on the progress tables.
+Identity MakeProgressIdentity();
+
+// Records the cluster whose forced recoveries invalidate the channel's position from now on, unless
+// the channel has run in that cluster before.
+void BindToCluster(const SqlThread& thread, ReplicationChannel& channel);
+bool IsBoundToCluster(const SqlThread& thread, const ReplicationChannel& channel);
+// Fails if the applied GTIDs may not describe the rows, because of a forced recovery.
+Status CheckChannelPosition(const SqlThread& thread, const ReplicationChannel& channel);
 
 // Creates the tables that the following functions need, unless they exist.
 Status CreateProgressTables(InternalSession& session);
@@ -36,11 +47,14 @@ Status AdmitChannelRun(const std::string& name, uint64_t run_id, InternalSession
 
 struct ChannelStatus {
   std::string connection_error;  // Empty while it receives events.
-  std::string lag_seconds;       // Empty if it is unknown.
+  std::optional<Duration> lag;
 };
 // Fails with errors::kRetryable unless the run of `channel` is admitted.
 Status WriteChannelStatus(const ReplicationChannel& channel, const ChannelStatus& status,
                           InternalSession& session);
+// A connected channel that is idle writes its status about this often. If it has not done so for
+// twice this period, it is busy or blocked, and the time since then counts as lag.
+inline constexpr Duration kChannelStatusPeriod = std::chrono::seconds(1);
 StatusOr<ChannelStatus> ReadChannelStatus(const std::string& name, InternalSession& session);
 
 }  // namespace twinleaf::aggregator

@@ -1,24 +1,66 @@
 #include "aggregator/replication/internal_session.h"
 
 #include "aggregator/statements/dispatch.h"
+#include "binlog/source/value_decoding.h"
+#include "sql/lexer.h"
+#include "sql/parser.h"
 
 namespace twinleaf::aggregator {
+namespace {
+
+// Returns `statement` with a parameter marker for each document, which it adds to `documents`.
+std::string ExtractDocuments(std::string_view statement, Row& documents) {
+  std::string text;
+  const char* copied_end = statement.data();
+  sql::Lexer lexer(statement, {});
+  for (sql::Token token = lexer.ReadToken(); !token.text.empty(); token = lexer.ReadToken()) {
+    if (token.text != binlog::kDocumentIntroducer) continue;
+    const sql::Token literal = lexer.ReadToken();
+    std::string document(literal.text.size(), '\0');
+    document.resize(sql::DecodeToken(literal, {}, document.data()));
+    documents.push_back(Value::Json(document));
+    text.append(copied_end, token.text.data()).push_back('?');
+    copied_end = literal.text.data() + literal.text.size();
+  }
+  return text.append(copied_end, statement.data() + statement.size());
+}
+
+}  // namespace
 
 InternalSession::InternalSession(SqlThread* thread, Identity identity)
     : session_(thread, std::move(identity)) {
   session_.variables() = {};
 }
 
-StatusOr<uint64_t> InternalSession::Execute(std::string_view statement) {
+StatusOr<uint64_t> InternalSession::RunStatement(absl::FunctionRef<Status(ResultWriter&)> execute) {
   ResultWriter result(/*channel=*/nullptr, &session_.thread().long_work(), 0, {});
-  Row literals;
   session_.BeginStatement();
-  const Status status =
-      ExecuteText(&statement, /*allows_multiple=*/false, session_, result, literals);
+  const Status status = execute(result);
   session_.EndStatement(status, result);
   session_.TakeStateChanges();
   TL_RETURN_IF_ERROR(status);
   return result.affected_row_count;
+}
+
+StatusOr<uint64_t> InternalSession::Execute(std::string_view statement) {
+  return RunStatement([&](ResultWriter& result) {
+    Row literals;
+    return ExecuteText(&statement, /*allows_multiple=*/false, session_, result, literals);
+  });
+}
+
+StatusOr<uint64_t> InternalSession::ExecuteWithDocuments(std::string_view statement) {
+  if (statement.find(binlog::kDocumentIntroducer) == std::string_view::npos)
+    return Execute(statement);
+  Row documents;
+  const std::string text = ExtractDocuments(statement, documents);
+  return RunStatement([&](ResultWriter& result) -> Status {
+    session_.set_statement_text(text);
+    TL_ASSIGN_OR_RETURN(const auto parsed, session_.compiler().Parse(text, {}, [&] {
+      return sql::ParseStatement(text, {.allows_parameters = true});
+    }));
+    return ExecuteParsed(*parsed, {session_, result, documents});
+  });
 }
 
 StatusOr<std::string> InternalSession::QueryText(std::string_view query) {

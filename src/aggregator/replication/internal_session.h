@@ -17,12 +17,16 @@ class InternalSession {
 
   // Returns the number of affected rows. `statement` must not have a result set.
   StatusOr<uint64_t> Execute(std::string_view statement);
+  // The same for a `statement` that can have literals with binlog::kDocumentIntroducer.
+  StatusOr<uint64_t> ExecuteWithDocuments(std::string_view statement);
   // Returns the result of a scalar `query` as text, which is empty for NULL or without a row.
   StatusOr<std::string> QueryText(std::string_view query);
 
   Session& session() { return session_; }
 
  private:
+  StatusOr<uint64_t> RunStatement(absl::FunctionRef<Status(ResultWriter&)> execute);
+
   Session session_;
 };
 

@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <chrono>
 #include <string>
 #include <utility>
 #include <vector>
@@ -120,6 +121,10 @@ Status StartOrStopChannels(const ReplicationStatement& statement, Session& sessi
         TL_ASSIGN_OR_RETURN(channels, SelectChannels(statement, session.thread()));
         for (auto& [name, channel] : channels) {
           if (is_start == (channel.run_id() != 0)) continue;
+          if (is_start) {
+            TL_RETURN_IF_ERROR(CheckChannelPosition(session.thread(), channel));
+            BindToCluster(session.thread(), channel);
+          }
           channel.set_run_id(is_start ? (*session.thread().environment().random)() / 2 + 1 : 0);
           channel.set_account_name(session.identity().user);
           channel.set_account_host(session.identity().account_host);
@@ -156,24 +161,23 @@ Status ShowReplicaStatus(const ReplicationStatement& statement, const Request& r
     ChannelStatus status;
     const bool is_running = channel.run_id() != 0;
     if (!channel.account_name().empty()) {
-      InternalSession internal_session(&session.thread(), MakeChannelIdentity(channel));
+      InternalSession internal_session(&session.thread(), MakeProgressIdentity());
       TL_ASSIGN_OR_RETURN(gtids, ReadAppliedGtids(internal_session));
       TL_ASSIGN_OR_RETURN(status,
                           is_running ? ReadChannelStatus(name, internal_session) : ChannelStatus());
     }
     gtids.AddSet(GetImportedGtids(session.metadata()));
-    uint64_t lag_seconds = 0;
-    const bool is_connected = absl::SimpleAtoi(status.lag_seconds, &lag_seconds);
-    rows.push_back({Value::String(channel.host()), Value::String(channel.user()),
-                    Value::Uint(channel.port()),
-                    Value::String(is_connected ? "Yes"
-                                  : is_running ? "Connecting"
-                                               : "No"),
-                    Value::String(is_running ? "Yes" : "No"),
-                    is_connected ? Value::Uint(lag_seconds) : Value::Null(),
-                    Value::String(status.connection_error), Value::Uint(channel.error_number()),
-                    Value::String(channel.error_message()), Value::String(gtids.Format()),
-                    Value::Uint(1), Value::String(name)});
+    const bool is_connected = status.lag.has_value();
+    rows.push_back(
+        {Value::String(channel.host()), Value::String(channel.user()), Value::Uint(channel.port()),
+         Value::String(is_connected ? "Yes"
+                       : is_running ? "Connecting"
+                                    : "No"),
+         Value::String(is_running ? "Yes" : "No"),
+         is_connected ? Value::Uint(*status.lag / std::chrono::seconds(1)) : Value::Null(),
+         Value::String(status.connection_error), Value::Uint(channel.error_number()),
+         Value::String(channel.error_message()), Value::String(gtids.Format()), Value::Uint(1),
+         Value::String(name)});
   }
   return request.result.SendTable(
       {"Source_Host", "Source_User", "Source_Port", "Replica_IO_Running", "Replica_SQL_Running",

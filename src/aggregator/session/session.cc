@@ -11,6 +11,7 @@
 #include "aggregator/replication/binary_log.h"
 #include "archive/settings.h"
 #include "base/errors.h"
+#include "binlog/schema_statements.h"
 #include "ddl/names.h"
 #include "introspection/information_schema.h"
 #include "mysql/constants.h"
@@ -43,6 +44,19 @@ void RemoveNotes(WarningList& warnings) {
   }
 }
 
+// The account of MakeProgressIdentity().
+const Account& GetProgressAccount() {
+  static const Account* account = [] {
+    auto* result = new Account();
+    Account::Grant& grant = *result->add_grants();
+    grant.set_database(std::string(binlog::kReplicationDatabase));
+    grant.set_table(std::string(kAnyObject));
+    grant.set_privileges(privilege::kAllOnObject);
+    return result;
+  }();
+  return *account;
+}
+
 }  // namespace
 
 Session::Session(SqlThread* thread, Identity identity)
@@ -54,6 +68,8 @@ Session::Session(SqlThread* thread, Identity identity)
       transaction_(thread->data_client().CreateSession(), &variables_.settings(),
                    &thread->schema_service().cutover_completer()) {
   evaluation_.session = this;
+  // It can be long, and only its global value is read.
+  variables_.Set("gtid_purged", Value::String("")).IgnoreError();
 }
 
 uint16_t Session::GetStatusFlags() const {
@@ -386,6 +402,7 @@ void Session::PinMetadata() {
 }
 
 const Account& Session::GetStoredAccount() const {
+  if (identity_.is_replication_applier && identity_.user.empty()) return GetProgressAccount();
   const Account* account = metadata_->accounts.Find(identity_.user, identity_.account_host);
   return account != nullptr && account->id() == identity_.account_id ? *account
                                                                      : Account::default_instance();

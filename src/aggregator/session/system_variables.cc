@@ -382,12 +382,12 @@ Status ConvertVariableValue(const VariableDefinition& variable, Value* value) {
     }
     return MakeWrongValueError(variable, *value);
   }
-  // A session keeps the value outside the memory budget.
-  constexpr size_t kMaxValueSize = 4096;
-  if (is_string && value->GetString().size() > kMaxValueSize) {
+  // A session keeps the value outside the memory budget, except that of gtid_purged.
+  const size_t max_size = variable.name == "gtid_purged" ? 256 << 10 : 4096;
+  if (is_string && value->GetString().size() > max_size) {
     return MakeError(errors::kWrongVariableValue,
                      "Variable '{}' can't be set to a value of {} bytes; the limit is {}",
-                     variable.name, value->GetString().size(), kMaxValueSize);
+                     variable.name, value->GetString().size(), max_size);
   }
   if (variable.type == kBoolean && (is_string || is_integer)) {
     const std::string text = is_string ? GetUpperCase(*value) : fmt::to_string(value->GetUint());

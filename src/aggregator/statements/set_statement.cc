@@ -119,8 +119,10 @@ class VariableUpdate {
     Status status =
         session_->ChangeCatalog([&](const Metadata& metadata, catalog::CatalogEditor& editor) {
           for (const auto& [name, value] : global_values_) PutGlobalVariable(name, value, editor);
-          return imported_gtids_.empty() ? OkStatus()
-                                         : AddImportedGtids(imported_gtids_, metadata, editor);
+          return imported_gtids_.empty()
+                     ? OkStatus()
+                     : AddImportedGtids(imported_gtids_, metadata,
+                                        session_->thread().GetClusterVersion(), editor);
         });
     if (status.ok() && stops_writes_) status = RaiseReadOnlyBarrier();
     // Without the lock, a transaction could have written before the barrier and still be open.

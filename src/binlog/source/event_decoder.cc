@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
 #include <utility>
 
@@ -16,6 +17,8 @@ namespace {
 constexpr size_t kTableIdSize = 6;
 // STOP, ROTATE, FORMAT_DESCRIPTION, HEARTBEAT, IGNORABLE, ROWS_QUERY, PREVIOUS_GTIDS, HEARTBEAT_V2.
 constexpr uint8_t kIgnoredTypeCodes[] = {3, 4, 15, 27, 28, 29, 35, 41};
+constexpr EventType kSecondHeartbeatType{41};
+constexpr EventType kTaggedGtidType{42};
 
 Status MakeMalformedEventError(EventType type) {
   return MakeError(errors::kCorruption, "The source has sent a malformed event of type {}",
@@ -42,6 +45,38 @@ Status MakeUnsupportedEventError(EventType type) {
 
 bool GetBit(std::string_view bitmap, size_t index) {
   return index / 8 < bitmap.size() && (bitmap[index / 8] >> index % 8 & 1) != 0;
+}
+
+// In MySQL's serialization format, the low one bits of the first byte count the further bytes.
+uint64_t ReadPrefixedInteger(ByteReader& reader) {
+  const auto first_byte = reader.ReadFixed<uint8_t>();
+  const int size = std::countr_one(first_byte);
+  const uint64_t rest = ReadLittleEndian(size, reader);
+  return size == 8 ? rest : (rest << 8 | first_byte) >> (size + 1);
+}
+
+// Returns the UUID with the tag, and the number, which is zero if `body` is malformed.
+std::pair<std::string, uint64_t> ReadGtid(EventType type, std::string_view body) {
+  ByteReader reader(body);
+  if (type == EventType::kGtid) {
+    reader.ReadFixed<uint8_t>();
+    return {std::string(reader.ReadRaw(kUuidSize)), reader.ReadFixed<uint64_t>()};
+  }
+  const auto read_field_id = [&](uint64_t expected_id) {
+    if (ReadPrefixedInteger(reader) != expected_id) reader.MarkFailed();
+  };
+  // The format, the size and the last mandatory field precede the flags.
+  for (int i = 0; i < 3; ++i) ReadPrefixedInteger(reader);
+  read_field_id(0);
+  ReadPrefixedInteger(reader);
+  read_field_id(1);
+  std::string uuid(kUuidSize, '\0');
+  for (char& byte : uuid) byte = static_cast<char>(ReadPrefixedInteger(reader));
+  read_field_id(2);
+  const uint64_t number = ReadPrefixedInteger(reader) / 2;  // The lowest bit is the sign.
+  read_field_id(3);
+  const std::string_view tag = reader.ReadRaw(ReadPrefixedInteger(reader));
+  return {uuid.append(tag), reader.ok() && IsValidGtidTag(tag) ? number : 0};
 }
 
 // CREATE TABLE ... SELECT is logged as a definition within the transaction of its rows. The table
@@ -89,6 +124,13 @@ StatusOr<std::vector<const DataType*>> MatchColumns(const SourceTable& source,
 
 }  // namespace
 
+bool IsHeartbeat(std::string_view event) {
+  ByteReader header(event);
+  header.ReadFixed<uint32_t>();
+  const auto type = header.ReadFixed<EventType>();
+  return type == EventType::kHeartbeat || type == kSecondHeartbeatType;
+}
+
 StatusOr<std::vector<SourceRowChange>> SourceRowsEvent::DecodeRows(
     const catalog::Table& target) const {
   TL_ASSIGN_OR_RETURN(const std::vector<const DataType*> types, MatchColumns(*table, target));
@@ -101,17 +143,26 @@ StatusOr<std::vector<SourceRowChange>> SourceRowsEvent::DecodeRows(
       if (!GetBit(present_columns, i)) return MakeSettingError("binlog_row_image = FULL");
     }
   }
-  const auto read_row = [&](LiteralRow& row) {
+  const auto read_row = [&](LiteralRow& row) -> Status {
     const std::string_view nulls = reader.ReadRaw(bitmap_size);
     for (size_t i = 0; i < types.size(); ++i) {
-      row.push_back(GetBit(nulls, i) ? "NULL" : ReadLiteral(table->columns[i], *types[i], reader));
+      std::optional<std::string> literal =
+          GetBit(nulls, i) ? "NULL" : ReadLiteral(table->columns[i], *types[i], reader);
+      if (!literal) {
+        return MakeError(errors::kInvalidArgument,
+                         "Column {} of table '{}.{}' has a value at the source that {} cannot "
+                         "store exactly",
+                         i + 1, target.database, target.name, FormatType(*types[i]));
+      }
+      row.push_back(*std::move(literal));
     }
+    return OkStatus();
   };
   std::vector<SourceRowChange> changes;
   while (!reader.empty()) {
     SourceRowChange& change = changes.emplace_back();
-    if (type != EventType::kWriteRows) read_row(change.old_row);
-    if (type != EventType::kDeleteRows) read_row(change.new_row);
+    if (type != EventType::kWriteRows) TL_RETURN_IF_ERROR(read_row(change.old_row));
+    if (type != EventType::kDeleteRows) TL_RETURN_IF_ERROR(read_row(change.new_row));
   }
   if (reader.ok()) return changes;
   return MakeError(errors::kCorruption,
@@ -135,10 +186,9 @@ StatusOr<std::optional<SourceTransaction>> EventDecoder::AddEvent(std::string_vi
     if (trailer.ReadFixed<uint32_t>() != ComputeCrc32(event)) return MakeMalformedEventError(type);
   }
   const std::string_view body = event.substr(kEventHeaderSize);
-  if (type == EventType::kGtid) {
-    ByteReader reader(body);
-    reader.ReadFixed<uint8_t>();
-    transaction_ = {std::string(reader.ReadRaw(kUuidSize)), reader.ReadFixed<uint64_t>(), time};
+  if (type == EventType::kGtid || type == kTaggedGtidType) {
+    auto [uuid, number] = ReadGtid(type, body);
+    transaction_ = {std::move(uuid), number, time};
     has_begun_ = false;
     tables_.clear();
     if (transaction_.number == 0 || transaction_.number >= INT64_MAX)
@@ -196,6 +246,7 @@ StatusOr<bool> EventDecoder::AddQuery(WallTime time, std::string_view body) {
   if (!statement) return MakeSettingError("binlog_format = ROW and only transactional tables");
   transaction_.statement = {std::string(database), *statement, time};
   transaction_.statement->ReadSettings(variables);
+  transaction_.statement->EnableVersionedComments();
   return !has_begun_;
 }
 

@@ -44,12 +44,15 @@ struct SourceRowsEvent {
 
 // Only CREATE TABLE ... SELECT has both a `statement` and `row_events`.
 struct SourceTransaction {
-  std::string uuid;
+  std::string uuid;  // Followed by the tag.
   uint64_t number = 0;
   WallTime time;
   std::vector<SourceRowsEvent> row_events;
   std::optional<SourceStatement> statement;
 };
+
+// Returns whether the source has sent `event` because it has nothing else to send.
+bool IsHeartbeat(std::string_view event);
 
 // Assembles the events of another server's binary log, which are untrusted input, into
 // transactions. It performs no I/O.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,9 @@ using sql::QuoteIdentifier;
 
 constexpr size_t kMaxStatementSize = 256 << 10;
 constexpr size_t kMaxStatementRowCount = 1000;
+// Of the changes that wait for Flush(), which a large transaction therefore needs several times.
+constexpr size_t kMaxPendingSize = 8 << 20;
+constexpr size_t kChangeOverhead = 256;
 
 std::string QualifyName(const Table& table) {
   return QuoteIdentifier(table.database) + "." + QuoteIdentifier(table.name);
@@ -88,11 +92,18 @@ bool TriggersReferentialAction(const catalog::Catalog& catalog, const Table& tab
 }
 
 // Strict mode refuses the invalid value of an ENUM, which a source can have stored.
-bool HasInvalidEnum(const Table& table, const LiteralRow& row) {
+size_t CountInvalidEnums(const Table& table, const LiteralRow& row) {
+  if (row.empty()) return 0;
   size_t index = 0;
-  return !row.empty() && std::ranges::any_of(table.columns, [&](const catalog::Column& column) {
+  return std::ranges::count_if(table.columns, [&](const catalog::Column& column) {
     return !column.is_hidden && row[index++] == "0" && column.type.id == TypeId::kEnum;
   });
+}
+
+// Returns the literal of the AUTO_INCREMENT column, or an empty string.
+std::string_view FindIdLiteral(const Table& table, const LiteralRow& row) {
+  const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
+  return position && !row.empty() ? GetLiteral(table, row, *position) : std::string_view();
 }
 
 Status MakeDuplicateRowError(const Table& table) {
@@ -123,7 +134,8 @@ Status ExecuteInParts(const std::vector<std::string_view>& items,
 Status RowApplier::SetForeignKeyChecks(bool checks_foreign_keys) {
   if (std::exchange(checks_foreign_keys_, checks_foreign_keys) == checks_foreign_keys)
     return OkStatus();
-  return execute_(fmt::format("SET foreign_key_checks = {:d}", checks_foreign_keys)).status();
+  return target_.execute(fmt::format("SET foreign_key_checks = {:d}", checks_foreign_keys))
+      .status();
 }
 
 Status RowApplier::AddEvent(const SourceRowsEvent& event, const catalog::Catalog& catalog) {
@@ -137,9 +149,16 @@ Status RowApplier::AddEvent(const SourceRowsEvent& event, const catalog::Catalog
     if (change.old_row == change.new_row) continue;
     const bool triggers_action = event.checks_foreign_keys && !change.old_row.empty() &&
                                  TriggersReferentialAction(catalog, *table, change);
-    if (!triggers_action && !HasInvalidEnum(*table, change.new_row) &&
+    // The column cannot store NULL, and an insertion would replace it by a generated value.
+    if (FindIdLiteral(*table, change.new_row) == "NULL") {
+      return MakeError(errors::kNullNotAllowed,
+                       "A row of '{}.{}' has NULL in the AUTO_INCREMENT column", table->database,
+                       table->name);
+    }
+    if (!triggers_action && CountInvalidEnums(*table, change.new_row) == 0 &&
         (change.old_row.empty() || !table->HasHiddenKey())) {
       TL_RETURN_IF_ERROR(AddNetChange(table, change));
+      if (pending_size_ >= kMaxPendingSize) TL_RETURN_IF_ERROR(Flush());
       continue;
     }
     TL_RETURN_IF_ERROR(Flush());
@@ -150,10 +169,13 @@ Status RowApplier::AddEvent(const SourceRowsEvent& event, const catalog::Catalog
 }
 
 Status RowApplier::AddNetChange(const catalog::TablePointer& table, const SourceRowChange& change) {
-  auto& changes = tables_.try_emplace(table->id, TableChanges{table}).first->second.changes_by_key;
+  TableChanges& table_changes = tables_.try_emplace(table->id, TableChanges{table}).first->second;
+  auto& changes = table_changes.changes_by_key;
+  pending_size_ += kChangeOverhead;
   if (!change.old_row.empty()) {
     const auto [entry, is_new] =
         changes.try_emplace(FormatKey(*table, change.old_row), NetChange{true});
+    pending_size_ += entry->first.size();
     if (!is_new && !std::exchange(entry->second.new_row, std::nullopt))
       return MakeMissingRowError(*table);
   }
@@ -163,10 +185,16 @@ Status RowApplier::AddNetChange(const catalog::TablePointer& table, const Source
   if (net_change.new_row) return MakeDuplicateRowError(*table);
   net_change.new_row =
       fmt::format("({})", fmt::join(OmitGeneratedValues(*table, change.new_row), ","));
+  pending_size_ += net_change.new_row->size();
+  const std::string_view id_literal = FindIdLiteral(*table, change.new_row);
+  uint64_t id = 0;
+  std::from_chars(id_literal.begin(), id_literal.end(), id);
+  table_changes.highest_id = std::max(table_changes.highest_id, id);
   return OkStatus();
 }
 
 Status RowApplier::Flush() {
+  pending_size_ = 0;
   for (const auto& [id, changes] : std::exchange(tables_, {})) {
     TL_RETURN_IF_ERROR(SetForeignKeyChecks(false));
     TL_RETURN_IF_ERROR(FlushTable(changes));
@@ -184,24 +212,39 @@ Status RowApplier::FlushTable(const TableChanges& changes) {
     if (change.new_row) new_rows.push_back(*change.new_row);
   }
   TL_RETURN_IF_ERROR(ExecuteInParts(old_keys, [&](const std::string& list, size_t count) -> Status {
-    TL_ASSIGN_OR_RETURN(const uint64_t deleted_count,
-                        execute_(fmt::format("DELETE FROM {} WHERE {} IN ({})", QualifyName(table),
-                                             FormatKey(table, {}), list)));
+    TL_ASSIGN_OR_RETURN(
+        const uint64_t deleted_count,
+        target_.execute(fmt::format("DELETE FROM {} WHERE {} IN ({})", QualifyName(table),
+                                    FormatKey(table, {}), list)));
     return deleted_count == count ? OkStatus() : MakeMissingRowError(table);
   }));
-  return ExecuteInParts(new_rows, [&](const std::string& list, size_t /*count*/) {
-    return execute_(fmt::format("INSERT INTO {} VALUES {}", QualifyName(table), list)).status();
-  });
+  TL_RETURN_IF_ERROR(ExecuteInParts(new_rows, [&](const std::string& list, size_t /*count*/) {
+    return target_.execute(fmt::format("INSERT INTO {} VALUES {}", QualifyName(table), list))
+        .status();
+  }));
+  const std::optional<uint32_t> id_position = table.FindAutoIncrementColumn();
+  return id_position && changes.highest_id != 0
+             ? target_.advance_sequence(table, *id_position, changes.highest_id)
+             : OkStatus();
 }
 
 Status RowApplier::ApplyChange(const Table& table, const SourceRowChange& change) {
-  const char* modifier = HasInvalidEnum(table, change.new_row) ? "IGNORE " : "";
+  const size_t invalid_count = CountInvalidEnums(table, change.new_row);
+  const char* modifier = invalid_count != 0 ? "IGNORE " : "";
+  // IGNORE turns all other errors into warnings too.
+  const auto check_warnings = [&] {
+    if (invalid_count == 0 || target_.count_warnings() <= invalid_count) return OkStatus();
+    return MakeError(errors::kIncorrectValue,
+                     "A row of '{}.{}' has an invalid ENUM value, and another value that the table "
+                     "cannot store",
+                     table.database, table.name);
+  };
   if (change.old_row.empty()) {
     TL_ASSIGN_OR_RETURN(
         const uint64_t inserted_count,
-        execute_(fmt::format("INSERT {}INTO {} VALUES ({})", modifier, QualifyName(table),
-                             fmt::join(OmitGeneratedValues(table, change.new_row), ","))));
-    return inserted_count == 0 ? MakeDuplicateRowError(table) : OkStatus();
+        target_.execute(fmt::format("INSERT {}INTO {} VALUES ({})", modifier, QualifyName(table),
+                                    fmt::join(OmitGeneratedValues(table, change.new_row), ","))));
+    return inserted_count == 0 ? MakeDuplicateRowError(table) : check_warnings();
   }
   const LiteralRow new_row = OmitGeneratedValues(table, change.new_row);
   std::vector<std::string> assignments;
@@ -213,9 +256,10 @@ Status RowApplier::ApplyChange(const Table& table, const SourceRowChange& change
                                ? "DELETE FROM " + QualifyName(table)
                                : fmt::format("UPDATE {}{} SET {}", modifier, QualifyName(table),
                                              fmt::join(assignments, ", "));
-  TL_ASSIGN_OR_RETURN(const uint64_t row_count,
-                      execute_(head + " WHERE " + FormatRowCondition(table, change.old_row)));
-  return row_count == 0 ? MakeMissingRowError(table) : OkStatus();
+  TL_ASSIGN_OR_RETURN(
+      const uint64_t row_count,
+      target_.execute(head + " WHERE " + FormatRowCondition(table, change.old_row)));
+  return row_count == 0 ? MakeMissingRowError(table) : check_warnings();
 }
 
 }  // namespace twinleaf::binlog

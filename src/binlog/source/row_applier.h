@@ -19,10 +19,18 @@ namespace twinleaf::binlog {
 // all partitions execute them in parallel.
 class RowApplier {
  public:
-  // Runs a statement, and returns the number of rows that it has changed.
-  using Executor = std::function<StatusOr<uint64_t>(const std::string&)>;
+  struct Target {
+    // Runs a statement, which can have literals with kDocumentIntroducer. Returns the number of
+    // rows that it has changed.
+    std::function<StatusOr<uint64_t>(const std::string&)> execute;
+    // Of the last statement.
+    std::function<uint64_t()> count_warnings;
+    // Makes the AUTO_INCREMENT column at `position` generate values above `value`.
+    std::function<Status(const catalog::Table&, uint32_t position, uint64_t value)>
+        advance_sequence;
+  };
 
-  explicit RowApplier(Executor execute) : execute_(std::move(execute)) {}
+  explicit RowApplier(Target target) : target_(std::move(target)) {}
 
   // These fail if a row to change is missing, or if a row to insert exists.
   Status AddEvent(const SourceRowsEvent& event, const catalog::Catalog& catalog);
@@ -38,6 +46,7 @@ class RowApplier {
   struct TableChanges {
     catalog::TablePointer table;
     absl::flat_hash_map<std::string, NetChange> changes_by_key;
+    uint64_t highest_id = 0;  // Of the AUTO_INCREMENT column, also in rows that were deleted again.
   };
 
   Status AddNetChange(const catalog::TablePointer& table, const SourceRowChange& change);
@@ -45,9 +54,10 @@ class RowApplier {
   // Finds the row by its old values, so it keeps the order and runs the referential actions.
   Status ApplyChange(const catalog::Table& table, const SourceRowChange& change);
 
-  const Executor execute_;
+  const Target target_;
   std::optional<bool> checks_foreign_keys_;
   std::map<TableId, TableChanges> tables_;
+  size_t pending_size_ = 0;  // The estimated memory of `tables_`.
 };
 
 }  // namespace twinleaf::binlog

@@ -173,6 +173,11 @@ bool SourceColumn::IsUnsigned(const DataType& target_type) const {
 }
 
 std::optional<CharacterSet> SourceColumn::FindCharacterSet(const DataType& target_type) const {
+  if (!collation_id) return GetCollationInfo(target_type.collation).character_set;
+  return FindCharacterSetOfCollation(*collation_id);
+}
+
+std::optional<CharacterSet> FindCharacterSetOfCollation(uint64_t collation_id) {
   using enum CharacterSet;
   struct IdRange {
     uint64_t first;
@@ -185,9 +190,8 @@ std::optional<CharacterSet> SourceColumn::FindCharacterSet(const DataType& targe
       {31, 31, kLatin1}, {33, 33, kUtf8mb3},   {45, 46, kUtf8mb4},   {47, 49, kLatin1},
       {63, 63, kBinary}, {65, 65, kAscii},     {76, 76, kUtf8mb3},   {83, 83, kUtf8mb3},
       {94, 94, kLatin1}, {192, 223, kUtf8mb3}, {224, 247, kUtf8mb4}, {255, 323, kUtf8mb4}};
-  if (!collation_id) return GetCollationInfo(target_type.collation).character_set;
   for (const IdRange& range : kRanges) {
-    if (*collation_id >= range.first && *collation_id <= range.last) return range.character_set;
+    if (collation_id >= range.first && collation_id <= range.last) return range.character_set;
   }
   return std::nullopt;
 }

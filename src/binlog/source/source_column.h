@@ -14,6 +14,9 @@
 // The columns of another server's table map events.
 namespace twinleaf::binlog {
 
+// Returns the character set of MySQL's collation, or nothing if Twinleaf lacks that character set.
+std::optional<CharacterSet> FindCharacterSetOfCollation(uint64_t collation_id);
+
 struct SourceColumn {
   // These assume the property of `target_type` if the source does not log it.
   bool IsUnsigned(const DataType& target_type) const;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,10 @@ class SourceConnection {
   // connection has ended: errors::kRetryable, or errors::kBinaryLogUnreadable if the source cannot
   // supply the transactions.
   StatusOr<std::vector<std::string>> TakeEvents();
+
+  // Returns the UTC offset, such as "+05:30", that the source's time zone SYSTEM has at all times,
+  // or nothing. It is valid once an event has arrived.
+  std::optional<std::string> GetSystemTimeZone() const;
 
  private:
   class Receiver;

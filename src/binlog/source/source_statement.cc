@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
 #include <optional>
 #include <span>
@@ -14,6 +15,7 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "binlog/event.h"
+#include "binlog/source/schema_change_effect.h"
 #include "binlog/source/value_decoding.h"
 #include "sql/lexer.h"
 #include "sql/parser.h"
@@ -25,11 +27,9 @@ namespace twinleaf::binlog {
 namespace {
 
 // The bits of sql_mode.
-constexpr uint64_t kRealAsFloat = 1;
 constexpr uint64_t kPipesAsConcat = 1 << 1;
 constexpr uint64_t kAnsiQuotes = 1 << 2;
 constexpr uint64_t kNoBackslashEscapes = 1 << 20;
-constexpr uint64_t kTimeTruncateFractional = uint64_t{1} << 32;
 constexpr std::pair<uint64_t, const char*> kSupportedModes[] = {
     {kPipesAsConcat, "PIPES_AS_CONCAT,"},
     {kAnsiQuotes, "ANSI_QUOTES,"},
@@ -39,6 +39,8 @@ constexpr std::pair<uint64_t, const char*> kSupportedModes[] = {
     {1 << 22, "STRICT_ALL_TABLES,"},
     {1 << 23, "NO_ZERO_IN_DATE,"},
     {1 << 24, "NO_ZERO_DATE,"}};
+// sql_require_primary_key and default_table_encryption, which change no row.
+constexpr uint8_t kIgnoredFlagVariables[] = {19, 20};
 
 void SkipDatabaseNames(ByteReader& reader) {
   constexpr uint8_t kMaxListedNameCount = 16;
@@ -72,19 +74,6 @@ sql::Dialect GetDialect(uint64_t sql_mode_flags) {
   return {.ansi_quotes = (sql_mode_flags & kAnsiQuotes) != 0,
           .no_backslash_escapes = (sql_mode_flags & kNoBackslashEscapes) != 0,
           .pipes_as_concat = (sql_mode_flags & kPipesAsConcat) != 0};
-}
-
-// Returns whether a TIMESTAMP column has neither NULL nor both NOT NULL and DEFAULT.
-bool HasImplicitTimestampAttributes(std::span<const std::string> tokens) {
-  for (auto type = tokens.begin(); type != tokens.end(); ++type) {
-    if (*type != "timestamp") continue;
-    const std::span attributes(type, std::find(type, tokens.end(), ","));
-    const auto has_word = [&](const char* word) {
-      return std::ranges::count(attributes, word) != 0;
-    };
-    if (!has_word("null") || (has_word("not") && !has_word("default"))) return true;
-  }
-  return false;
 }
 
 // The tokens of a foreign key from REFERENCES on.
@@ -121,12 +110,6 @@ std::vector<ReferenceClause> ListReferenceClauses(std::span<const std::string> t
   return clauses;
 }
 
-catalog::TablePointer FindTable(const SourceStatement& statement, const sql::TableName& table,
-                                const catalog::Catalog& catalog) {
-  return catalog.FindTable(table.database.empty() ? statement.database : table.database,
-                           table.name);
-}
-
 // Returns the token after the option at `index`, which is not the last, and an optional "=".
 const std::string& GetOptionValue(std::span<const std::string> tokens, size_t index) {
   return tokens[tokens[index + 1] == "=" && index + 2 < tokens.size() ? index + 2 : index + 1];
@@ -148,6 +131,11 @@ bool IgnoresForeignKeys(const SourceStatement& statement, std::span<const std::s
   return statement.is_nonatomic;
 }
 
+// Replaces `token`, which is a part of `text`, by spaces.
+void EraseToken(std::string_view token, std::string& text) {
+  std::fill_n(text.begin() + (token.data() - text.data()), token.size(), ' ');
+}
+
 // Removes the keys that MySQL 8.4 ignores and that would take the generated names of real keys. As
 // in MySQL, the index of a FOREIGN KEY remains. `tokens` are those of `text`.
 void RemoveIgnoredKeys(const SourceStatement& statement, std::span<const std::string> tokens,
@@ -155,9 +143,7 @@ void RemoveIgnoredKeys(const SourceStatement& statement, std::span<const std::st
   const std::vector<std::string_view> ranges =
       ListTokens(text, GetDialect(statement.sql_mode_flags));
   const auto remove_tokens = [&](size_t start, size_t end) {
-    for (size_t i = start; i < end; ++i) {
-      std::fill_n(text.begin() + (ranges[i].data() - text.data()), ranges[i].size(), ' ');
-    }
+    for (size_t i = start; i < end; ++i) EraseToken(ranges[i], text);
   };
   const bool ignores_all_keys = IgnoresForeignKeys(statement, tokens);
   for (const ReferenceClause& clause : ListReferenceClauses(tokens)) {
@@ -168,6 +154,51 @@ void RemoveIgnoredKeys(const SourceStatement& statement, std::span<const std::st
     }
     remove_tokens(clause.start, clause.end);
   }
+}
+
+// Returns the columns of `change` that have the clause DEFAULT '', in the order of its text.
+std::vector<const sql::ColumnDefinition*> ListEmptyDefaults(const sql::DdlStatement& change) {
+  std::vector<const sql::ColumnDefinition*> columns;
+  const auto add_column = [&](const sql::ColumnDefinition& column) {
+    const sql::Expression* value = column.default_value.get();
+    if (value != nullptr && !column.is_default_parenthesized && value->text.empty() &&
+        value->kind == sql::Expression::Kind::kLiteral &&
+        value->literal_kind != sql::LiteralKind::kNull) {
+      columns.push_back(&column);
+    }
+  };
+  if (const auto* creation = std::get_if<sql::CreateTable>(&change.command)) {
+    std::ranges::for_each(creation->elements.columns, add_column);
+  } else if (const auto* alteration = std::get_if<sql::AlterTable>(&change.command)) {
+    std::ranges::for_each(alteration->actions, add_column, &sql::AlterAction::column);
+  }
+  return columns;
+}
+
+// Without strict mode, MySQL ignores DEFAULT '' of a TEXT, BLOB or JSON column.
+Status RemoveIgnoredDefaults(const sql::DdlStatement& change, sql::Dialect dialect,
+                             std::string& text) {
+  const auto is_ignored = [](const sql::ColumnDefinition* column) {
+    using enum sql::TypeName::Kind;
+    const sql::TypeName::Kind kind = column->type.kind;
+    return (kind >= kTinyText && kind <= kLongText) || (kind >= kTinyBlob && kind <= kLongBlob) ||
+           kind == kJson;
+  };
+  const std::vector<const sql::ColumnDefinition*> columns = ListEmptyDefaults(change);
+  if (std::ranges::none_of(columns, is_ignored)) return OkStatus();
+  const std::vector<std::string_view> tokens = ListTokens(text, dialect);
+  size_t count = 0;
+  for (size_t i = 1; i < tokens.size(); ++i) {
+    if (ToLowerAscii(tokens[i - 1]) != "default" || (tokens[i] != "''" && tokens[i] != "\"\""))
+      continue;
+    if (count < columns.size() && is_ignored(columns[count])) {
+      EraseToken(tokens[i - 1], text);
+      EraseToken(tokens[i], text);
+    }
+    ++count;
+  }
+  return count == columns.size() ? OkStatus()
+                                 : MakeUnsupportedError("a default that the source ignores");
 }
 
 // If MySQL 8.4 rebuilds a table while it renames it, InnoDB keeps the keys of children on the
@@ -190,7 +221,7 @@ bool MayRebuildRenamedTable(std::span<const std::string> tokens) {
 Status CheckSameForeignKeys(const SourceStatement& statement, const sql::DdlStatement& change,
                             std::span<const std::string> tokens, const catalog::Catalog& catalog) {
   const auto* creation = std::get_if<sql::CreateTable>(&change.command);
-  if (creation != nullptr && FindTable(statement, creation->table, catalog)) return OkStatus();
+  if (creation != nullptr && statement.FindTable(creation->table, catalog)) return OkStatus();
   for (const ReferenceClause& clause : ListReferenceClauses(tokens)) {
     if (clause.has_action && (!clause.foreign_index || IgnoresForeignKeys(statement, tokens))) {
       return MakeUnsupportedError("a referential action that the source ignores");
@@ -200,7 +231,7 @@ Status CheckSameForeignKeys(const SourceStatement& statement, const sql::DdlStat
   if (alteration == nullptr || !alteration->new_name || !MayRebuildRenamedTable(tokens)) {
     return OkStatus();
   }
-  const catalog::TablePointer table = FindTable(statement, alteration->table, catalog);
+  const catalog::TablePointer table = statement.FindTable(alteration->table, catalog);
   const auto has_action = [](const catalog::ForeignKeyReference& reference) {
     const catalog::ForeignKey& key = *reference.foreign_key;
     return std::max(key.on_delete, key.on_update) >= catalog::ReferentialAction::kCascade;
@@ -212,20 +243,73 @@ Status CheckSameForeignKeys(const SourceStatement& statement, const sql::DdlStat
       "an ALTER TABLE that both renames and may rebuild the parent of a referential action");
 }
 
-Status CheckSameEffect(const SourceStatement& statement, std::span<const std::string> tokens) {
-  const auto has_word = [&](const char* word) { return std::ranges::count(tokens, word) != 0; };
-  if (!statement.has_explicit_timestamp_defaults && HasImplicitTimestampAttributes(tokens)) {
-    return MakeUnsupportedError("TIMESTAMP columns with explicit_defaults_for_timestamp = OFF");
+// Returns the database of each object that a schema change names as its subject or as a new name.
+std::vector<std::string> ListChangedDatabases(const SourceStatement& statement) {
+  constexpr std::string_view kKinds[] = {"database", "event", "function", "index",   "procedure",
+                                         "schema",   "table", "tables",   "trigger", "view"};
+  const sql::Dialect dialect = GetDialect(statement.sql_mode_flags);
+  const std::vector<std::string_view> names = ListTokens(statement.text, dialect);
+  const std::vector<std::string> tokens = ListLowerCaseTokens(statement.text, dialect);
+  const auto is_word = [&](size_t index, const char* word) {
+    return index < tokens.size() && tokens[index] == word;
+  };
+  size_t kind = std::ranges::find_first_of(tokens, kKinds) - tokens.begin();
+  if (is_word(0, "truncate") && !is_word(1, "table")) kind = 0;
+  const bool is_database = is_word(kind, "database") || is_word(kind, "schema");
+  size_t first = is_word(kind, "index") ? std::ranges::find(tokens, "on") - tokens.begin() : kind;
+  first += !is_word(first + 1, "if") ? 1 : is_word(first + 2, "not") ? 4 : 3;
+  const bool has_list = is_word(0, "rename") || (is_word(0, "drop") && !is_word(kind, "index"));
+  const bool is_alteration = is_word(0, "alter") && is_word(kind, "table");
+  std::vector<std::string> databases;
+  for (size_t i = first; i < tokens.size(); ++i) {
+    const bool follows_to = is_word(i - 1, "to") || is_word(i - 1, "as");
+    const bool is_new_name = is_word(follows_to ? i - 2 : i - 1, "rename") && !is_word(i, "to") &&
+                             !is_word(i, "as") && !is_word(i, "column") && !is_word(i, "index") &&
+                             !is_word(i, "key");
+    if (i != first && !(has_list && (follows_to || is_word(i - 1, ","))) &&
+        !(is_alteration && (is_new_name || is_word(i - 1, "table")))) {
+      continue;
+    }
+    const bool is_quoted = names[i].starts_with('`') || names[i].starts_with('"');
+    const std::string_view name = is_quoted ? names[i].substr(1, names[i].size() - 2) : names[i];
+    databases.emplace_back(is_database || is_word(i + 1, ".") ? name : statement.database);
   }
-  if ((statement.sql_mode_flags & kRealAsFloat) != 0 && has_word("real")) {
-    return MakeUnsupportedError("sql_mode REAL_AS_FLOAT");
+  return databases;
+}
+
+// Returns the text in UTF-8.
+StatusOr<std::string> DecodeText(const SourceStatement& statement) {
+  constexpr uint16_t kSwe7CollationIds[] = {10, 82};  // It has other letters in place of ASCII.
+  const bool is_ascii = std::ranges::all_of(statement.text, absl::ascii_isascii);
+  const auto client = FindCharacterSetOfCollation(statement.client_collation_id);
+  const auto connection = FindCharacterSetOfCollation(statement.connection_collation_id);
+  if (is_ascii && std::ranges::count(kSwe7CollationIds, statement.client_collation_id) == 0) {
+    return statement.text;
   }
-  if ((statement.sql_mode_flags & kTimeTruncateFractional) != 0 &&
-      (has_word("modify") || has_word("change")) &&
-      (has_word("datetime") || has_word("time") || has_word("timestamp"))) {
-    return MakeUnsupportedError("sql_mode TIME_TRUNCATE_FRACTIONAL");
+  if (!client) {
+    return MakeUnsupportedError(fmt::format("text in the character_set_client of collation {}",
+                                            statement.client_collation_id));
   }
-  return OkStatus();
+  // MySQL converts literals to the connection's character set, which can lose characters.
+  if (connection != client && connection != CharacterSet::kUtf8mb4 &&
+      (connection != CharacterSet::kUtf8mb3 || client != CharacterSet::kLatin1)) {
+    return MakeUnsupportedError(
+        fmt::format("converting text to the character_set_connection of collation {}",
+                    statement.connection_collation_id));
+  }
+  return client == CharacterSet::kLatin1
+             ? sql::DecodeLatin1Statement(statement.text, GetDialect(statement.sql_mode_flags))
+             : statement.text;
+}
+
+// Twinleaf's binary log has no accounts, so it gives each view a fixed definer and SQL SECURITY
+// INVOKER. MySQL logs an ALGORITHM first. Without the clauses, the view gets the channel's account.
+void RemoveLoggedViewSecurity(std::string& text) {
+  constexpr std::string_view kPrefix = "CREATE OR REPLACE ";
+  constexpr std::string_view kClauses = "DEFINER=`root`@`localhost` SQL SECURITY INVOKER ";
+  if (text.starts_with(fmt::format("{}{}", kPrefix, kClauses))) {
+    text.erase(kPrefix.size(), kClauses.size());
+  }
 }
 
 }  // namespace
@@ -235,7 +319,8 @@ void SourceStatement::ReadSettings(std::string_view status_variables) {
   const auto read_text = [&reader] { return reader.ReadRaw(reader.ReadFixed<uint8_t>()); };
   bool has_catalog = false;  // MySQL logs it, and Twinleaf does not.
   while (!reader.empty()) {
-    switch (reader.ReadFixed<StatusVariable>()) {
+    const auto code = reader.ReadFixed<uint8_t>();
+    switch (static_cast<StatusVariable>(code)) {
       case StatusVariable::kFlags:
         checks_foreign_keys = (reader.ReadFixed<uint32_t>() & kQuerySkipsForeignKeys) == 0;
         break;
@@ -249,6 +334,7 @@ void SourceStatement::ReadSettings(std::string_view status_variables) {
         break;
       case StatusVariable::kTimeZone:
         time_zone = read_text();
+        uses_system_time_zone = time_zone == "SYSTEM";
         break;
       case StatusVariable::kMicroseconds:
         time += std::chrono::microseconds(ReadLittleEndian(3, reader));
@@ -270,11 +356,14 @@ void SourceStatement::ReadSettings(std::string_view status_variables) {
         break;
       case StatusVariable::kDefaultUtf8mb4Collation:  // Since MySQL 8, and after the XID.
         is_nonatomic = has_catalog && !has_xid;
-        return;
+        utf8mb4_collation_id = reader.ReadFixed<uint16_t>();
+        break;
       case StatusVariable::kAutoIncrement:
         reader.ReadFixed<uint32_t>();
         break;
       case StatusVariable::kTimeNameLocale:
+        time_name_locale = reader.ReadFixed<uint16_t>();
+        break;
       case StatusVariable::kDatabaseCollation:
         reader.ReadFixed<uint16_t>();
         break;
@@ -282,9 +371,55 @@ void SourceStatement::ReadSettings(std::string_view status_variables) {
         SkipDatabaseNames(reader);
         break;
       default:
-        return;
+        if (std::ranges::count(kIgnoredFlagVariables, code) == 0) {
+          unknown_variable = code;
+          return;
+        }
+        reader.ReadFixed<uint8_t>();
     }
   }
+}
+
+void SourceStatement::EnableVersionedComments() {
+  constexpr std::string_view kOpening = "/*!";
+  const std::string_view all_text = text;
+  sql::Lexer lexer(all_text, GetDialect(sql_mode_flags));
+  for (size_t offset = 0; offset < all_text.size();) {
+    const sql::Lexer previous_lexer = lexer;
+    const sql::Token token = lexer.ReadToken();
+    const std::string_view gap = all_text.substr(0, token.text.data() - all_text.data());
+    bool has_changed = false;
+    // The first skipped comment can hide where the next token starts.
+    while (!has_changed && (offset = gap.find(kOpening, offset)) != std::string_view::npos) {
+      offset += kOpening.size();
+      const std::string_view digits = gap.substr(offset, 6);
+      uint32_t version = 0;
+      const char* end = std::from_chars(digits.begin(), digits.end(), version).ptr;
+      has_changed = version > sql::kMysqlVersion && version != sql::kTwinleafCommentVersion;
+      if (has_changed) std::fill_n(&text[offset], end - digits.begin(), ' ');
+    }
+    if (has_changed) {
+      lexer = previous_lexer;
+      continue;
+    }
+    if (token.kind == sql::TokenKind::kEnd || token.kind == sql::TokenKind::kInvalid) return;
+    offset = gap.size() + token.text.size();
+  }
+}
+
+bool SourceStatement::IsLocalToSource() const {
+  constexpr std::string_view kVerbs[] = {"analyze", "flush",  "grant", "optimize",
+                                         "repair",  "revoke", "set"};
+  constexpr std::string_view kObjects[] = {"instance", "role", "user"};
+  sql::Lexer lexer(text, {});
+  const std::string verb = ToLowerAscii(lexer.ReadToken().text);
+  if (std::ranges::count(kVerbs, verb) != 0 ||
+      (verb != "truncate" &&
+       std::ranges::count(kObjects, ToLowerAscii(lexer.ReadToken().text)) != 0)) {
+    return true;
+  }
+  const std::vector<std::string> databases = ListChangedDatabases(*this);
+  return !databases.empty() && std::ranges::all_of(databases, IsSystemDatabase);
 }
 
 std::string SourceStatement::FormatSettings() const {
@@ -320,21 +455,20 @@ Status SourceStatement::CheckKeepsRows() const {
 }
 
 StatusOr<std::string> SourceStatement::TranslateSchemaChange(
-    const catalog::Catalog& catalog) const {
+    const SchemaChangeTarget& target) const {
   const sql::Dialect dialect = GetDialect(sql_mode_flags);
-  const Collation client = FindCollationById(client_collation_id).value_or(kDefaultCollation);
-  std::string result = GetCollationInfo(client).character_set == CharacterSet::kLatin1
-                           ? sql::DecodeLatin1Statement(text, dialect)
-                           : text;
+  TL_ASSIGN_OR_RETURN(std::string result, DecodeText(*this));
+  RemoveLoggedViewSecurity(result);
   TL_ASSIGN_OR_RETURN(const sql::Statement parsed, sql::ParseStatement(result, {dialect}));
   const auto* change = std::get_if<sql::DdlStatement>(&parsed.node);
   if (change == nullptr) {
     return MakeUnsupportedError("replicated statements other than schema changes");
   }
   const std::vector<std::string> tokens = ListLowerCaseTokens(result, dialect);
-  TL_RETURN_IF_ERROR(CheckSameForeignKeys(*this, *change, tokens, catalog));
-  TL_RETURN_IF_ERROR(CheckSameEffect(*this, tokens));
+  TL_RETURN_IF_ERROR(CheckSameForeignKeys(*this, *change, tokens, target.catalog));
+  TL_RETURN_IF_ERROR(CheckSameEffect(*this, *change, tokens, target));
   RemoveIgnoredKeys(*this, tokens, result);
+  TL_RETURN_IF_ERROR(RemoveIgnoredDefaults(*change, dialect, result));
   const auto* creation = std::get_if<sql::CreateDatabase>(&change->command);
   if (creation == nullptr || !creation->text.character_set.empty() ||
       !creation->text.collation.empty()) {

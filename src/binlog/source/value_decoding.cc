@@ -11,6 +11,7 @@
 #include "binlog/column_encoding.h"
 #include "binlog/json_encoding.h"
 #include "mysql/constants.h"
+#include "types/conversion.h"
 #include "types/format.h"
 #include "types/latin1.h"
 
@@ -24,17 +25,39 @@ uint64_t ReadBigEndian(size_t size, ByteReader& reader) {
   return value == 0 ? 0 : __builtin_bswap64(value) >> (64 - 8 * size);
 }
 
-std::string ReadInteger(size_t size, bool is_unsigned, ByteReader& reader) {
-  const uint64_t value = ReadLittleEndian(size, reader);
+int64_t ReadSignedInteger(size_t size, ByteReader& reader) {
   const size_t shift = 64 - 8 * size;
-  return is_unsigned ? fmt::to_string(value)
-                     : fmt::to_string(static_cast<int64_t>(value << shift) >> shift);
+  return static_cast<int64_t>(ReadLittleEndian(size, reader) << shift) >> shift;
+}
+
+std::string ReadInteger(size_t size, bool is_unsigned, ByteReader& reader) {
+  return is_unsigned ? fmt::to_string(ReadLittleEndian(size, reader))
+                     : fmt::to_string(ReadSignedInteger(size, reader));
 }
 
 template <typename Number>
-std::string ReadFloatingPoint(ByteReader& reader) {
+double ReadFiniteNumber(ByteReader& reader) {
   const double number = reader.ReadFixed<Number>();
-  if (!std::isfinite(number)) reader.MarkFailed();
+  if (std::isfinite(number)) return number;
+  reader.MarkFailed();
+  return 0;
+}
+
+// Returns whether strict mode would store another value than `value` without an error.
+bool IsChangedSilently(const Value& value, const DataType& source, const DataType& target) {
+  ConversionContext context;
+  context.strict = true;
+  Value stored = value;
+  return AssignToColumn(source, target, {}, context, &stored).ok() && stored != value;
+}
+
+template <typename Number>
+std::optional<std::string> ReadFloatingPoint(const DataType& type, ByteReader& reader) {
+  const double number = ReadFiniteNumber<Number>(reader);
+  if (type.scale != kFloatingScale &&
+      IsChangedSilently(Value::Double(number), DataType::Double(), type)) {
+    return std::nullopt;
+  }
   return fmt::format("{:.16e}", number);
 }
 
@@ -76,13 +99,13 @@ std::string FormatTimeOfDay(uint64_t packed, uint64_t hour_mask) {
 
 std::string FormatPackedTime(int64_t packed) {
   const auto bits = static_cast<uint64_t>(packed);
-  return fmt::format("'{}{}'", packed < 0 ? "-" : "",
+  return fmt::format("{}{}", packed < 0 ? "-" : "",
                      FormatTimeOfDay(packed < 0 ? -bits : bits, 1023));
 }
 
 std::string FormatPackedDateTime(uint64_t packed) {
   const uint64_t date = packed >> (kMicrosecondBitCount + 17);
-  return fmt::format("'{:04}-{:02}-{:02} {}'", (date >> 5) / 13, (date >> 5) % 13, date & 31,
+  return fmt::format("{:04}-{:02}-{:02} {}", (date >> 5) / 13, (date >> 5) % 13, date & 31,
                      FormatTimeOfDay(packed, 31));
 }
 
@@ -98,11 +121,16 @@ std::string ReadTimestamp(int scale, ByteReader& reader) {
   return text + fmt::format(".{:0{}}'", ReadBigEndian(fraction_size, reader), 2 * fraction_size);
 }
 
-std::string ReadText(size_t length_field_size, const SourceColumn& column, const DataType& type,
-                     ByteReader& reader) {
-  const std::string_view bytes = reader.ReadRaw(ReadLittleEndian(length_field_size, reader));
+std::optional<std::string> ReadText(size_t length_field_size, const SourceColumn& column,
+                                    const DataType& type, ByteReader& reader) {
+  std::string_view bytes = reader.ReadRaw(ReadLittleEndian(length_field_size, reader));
+  std::string decoded_text;
   if (column.FindCharacterSet(type) == CharacterSet::kLatin1)
-    return QuoteString(DecodeLatin1(bytes));
+    bytes = decoded_text = DecodeLatin1(bytes);
+  if (type.id != TypeId::kChar && !type.IsBinaryString() && bytes.size() > type.length &&
+      IsChangedSilently(Value::String(bytes), DataType::Text(kLongTextLength), type)) {
+    return std::nullopt;
+  }
   // MySQL omits the padding of BINARY.
   if (type.id == TypeId::kChar && type.IsBinaryString() && bytes.size() < type.length) {
     return FormatStringLiteral(std::string(bytes).append(type.length - bytes.size(), '\0'));
@@ -110,7 +138,7 @@ std::string ReadText(size_t length_field_size, const SourceColumn& column, const
   return FormatStringLiteral(bytes);
 }
 
-// Turns a binary document into calls of the JSON functions, which keep the SQL types of scalars.
+// Turns a binary document into the text of a kJson value, without a JsonDocument of the whole.
 class JsonReader {
  public:
   explicit JsonReader(std::string_view document)
@@ -118,21 +146,26 @@ class JsonReader {
 
   std::string ReadDocument() {
     // MySQL stores this in a NOT NULL column without a value.
-    if (document_.empty()) return "CAST('null' AS JSON)";
-    return fmt::format("JSON_EXTRACT(JSON_ARRAY({}), '$[0]')",
-                       ReadValue(static_cast<JsonTag>(document_[0]), document_.substr(1), 1));
+    if (document_.empty()) return "null";
+    ReadValue(static_cast<JsonTag>(document_[0]), document_.substr(1), 1);
+    return std::move(text_);
   }
 
   bool ok() const { return is_valid_; }
 
  private:
-  std::string ReadValue(JsonTag tag, std::string_view bytes, int depth) {
+  void ReadValue(JsonTag tag, std::string_view bytes, int depth) {
     ByteReader reader(bytes);
-    std::string text =
-        tag <= JsonTag::kLargeArray ? ReadContainer(tag, reader, depth) : ReadScalar(tag, reader);
+    tag <= JsonTag::kLargeArray ? ReadContainer(tag, reader, depth)
+                                : AppendScalar(ReadScalar(tag, reader));
     ChargeSize(bytes.size() - reader.remaining().size());
     is_valid_ &= reader.ok();
-    return text;
+  }
+
+  void AppendScalar(const JsonDocument& scalar) {
+    const StatusOr<Value> value = MakeJsonValue(scalar);
+    is_valid_ &= value.ok();
+    if (value.ok()) text_ += value->GetString();
   }
 
   // In a malformed document, many offsets can refer to the same bytes.
@@ -141,79 +174,93 @@ class JsonReader {
     remaining_size_ -= std::min(size, remaining_size_);
   }
 
-  std::string ReadContainer(JsonTag tag, ByteReader& reader, int depth) {
+  void ReadContainer(JsonTag tag, ByteReader& reader, int depth) {
     const std::string_view bytes = reader.remaining();
     const bool is_object = tag <= JsonTag::kLargeObject;
     const size_t offset_size = tag == JsonTag::kLargeObject || tag == JsonTag::kLargeArray ? 4 : 2;
-    const auto read_target = [&] {
-      return bytes.substr(std::min<size_t>(ReadLittleEndian(offset_size, reader), bytes.size()));
+    const auto read_target = [&](ByteReader& entries) {
+      return bytes.substr(std::min<size_t>(ReadLittleEndian(offset_size, entries), bytes.size()));
     };
     const uint64_t count = ReadLittleEndian(offset_size, reader);
     is_valid_ &= ReadLittleEndian(offset_size, reader) <= bytes.size() && count < bytes.size() &&
                  depth <= kMaxJsonDepth;
-    std::vector<std::string> arguments(is_valid_ ? count : 0);
-    for (size_t i = 0; is_object && is_valid_ && i < count; ++i) {
-      const std::string_view target = read_target();
-      const std::string_view key = target.substr(0, reader.ReadFixed<uint16_t>());
-      ChargeSize(key.size());
-      arguments[i] = FormatStringLiteral(key) + ", ";
-    }
-    for (size_t i = 0; is_valid_ && i < count; ++i) {
+    ByteReader keys(reader.ReadRaw(is_object ? count * (offset_size + sizeof(uint16_t)) : 0));
+    std::string_view previous_key;
+    text_ += is_object ? '{' : '[';
+    for (size_t i = 0; is_valid_ && reader.ok() && i < count; ++i) {
+      if (i > 0) text_ += ", ";
+      if (is_object) {
+        const std::string_view target = read_target(keys);
+        const std::string_view key = target.substr(0, keys.ReadFixed<uint16_t>());
+        is_valid_ &= i == 0 || JsonKeyOrder()(previous_key, key);
+        previous_key = key;
+        ChargeSize(key.size());
+        AppendScalar(key);
+        text_ += ": ";
+      }
       const auto value_tag = reader.ReadFixed<JsonTag>();
-      arguments[i] +=
-          ReadValue(value_tag,
-                    IsInlined(value_tag, offset_size) ? reader.ReadRaw(offset_size) : read_target(),
-                    depth + 1);
+      ReadValue(
+          value_tag,
+          IsInlined(value_tag, offset_size) ? reader.ReadRaw(offset_size) : read_target(reader),
+          depth + 1);
     }
-    return fmt::format("JSON_{}({})", is_object ? "OBJECT" : "ARRAY", fmt::join(arguments, ", "));
+    text_ += is_object ? '}' : ']';
   }
 
-  static std::string ReadScalar(JsonTag tag, ByteReader& reader) {
+  static JsonDocument ReadScalar(JsonTag tag, ByteReader& reader) {
     if (tag >= JsonTag::kInt16 && tag <= JsonTag::kUint64) {
       const int index = static_cast<int>(tag) - static_cast<int>(JsonTag::kInt16);
-      return ReadInteger(2 << index / 2, index % 2 == 1, reader);
+      const size_t size = 2 << index / 2;
+      if (index % 2 == 1) return ReadLittleEndian(size, reader);
+      return ReadSignedInteger(size, reader);
     }
-    if (tag == JsonTag::kDouble) return ReadFloatingPoint<double>(reader);
-    if (tag == JsonTag::kString) return FormatStringLiteral(reader.ReadString());
+    if (tag == JsonTag::kDouble) return ReadFiniteNumber<double>(reader);
+    if (tag == JsonTag::kString) return reader.ReadString();
     const auto code = reader.ReadFixed<uint8_t>();
-    if (tag == JsonTag::kLiteral) return code == 0 ? "NULL" : code == 1 ? "TRUE" : "FALSE";
+    if (tag == JsonTag::kLiteral) return code == 0 ? JsonDocument() : JsonDocument(code == 1);
     ByteReader content(reader.ReadString());
-    std::string text = ReadSqlScalar(static_cast<FieldType>(code), content);
+    const auto [type, text] = ReadSqlScalar(static_cast<FieldType>(code), content);
     if (tag != JsonTag::kOpaque || !content.ok()) reader.MarkFailed();
-    return text;
+    return JsonDocument::binary({text.begin(), text.end()}, static_cast<uint8_t>(type));
   }
 
-  static std::string ReadSqlScalar(FieldType type, ByteReader& reader) {
+  static std::pair<JsonSqlType, std::string> ReadSqlScalar(FieldType type, ByteReader& reader) {
     switch (type) {
       case FieldType::kNewDecimal: {
         const int precision = reader.ReadFixed<uint8_t>();
-        return ReadDecimal(precision, reader.ReadFixed<uint8_t>(), reader);
+        return {JsonSqlType::kDecimal, ReadDecimal(precision, reader.ReadFixed<uint8_t>(), reader)};
       }
       case FieldType::kTime:
-        return fmt::format("CAST({} AS TIME(6))", FormatPackedTime(reader.ReadFixed<int64_t>()));
-      case FieldType::kDate:
+        return {JsonSqlType::kTime, FormatPackedTime(reader.ReadFixed<int64_t>())};
+      case FieldType::kDate: {
+        const std::string text = FormatPackedDateTime(reader.ReadFixed<uint64_t>());
+        return {JsonSqlType::kDate, text.substr(0, text.find(' '))};
+      }
       case FieldType::kDateTime:
       case FieldType::kTimestamp:
-        return fmt::format("CAST({} AS {})", FormatPackedDateTime(reader.ReadFixed<uint64_t>()),
-                           type == FieldType::kDate ? "DATE" : "DATETIME(6)");
+        return {type == FieldType::kDateTime ? JsonSqlType::kDateTime : JsonSqlType::kTimestamp,
+                FormatPackedDateTime(reader.ReadFixed<uint64_t>())};
       default:
-        return fmt::format("_binary x'{}'", FormatHex(reader.remaining()));
+        return {type == FieldType::kBit ? JsonSqlType::kBit : JsonSqlType::kBlob,
+                fmt::format("base64:type{}:{}", static_cast<int>(type),
+                            FormatBase64(reader.remaining()))};
     }
   }
 
   const std::string_view document_;
   size_t remaining_size_;
   bool is_valid_ = true;
+  std::string text_;
 };
 
-std::string ReadSourceLiteral(const SourceColumn& column, const DataType& target_type,
-                              ByteReader& reader) {
+std::optional<std::string> ReadSourceLiteral(const SourceColumn& column,
+                                             const DataType& target_type, ByteReader& reader) {
   const auto [first, second] = column.parameters;
   if (column.type_code == kTimestampTypeCode) return ReadTimestamp(first, reader);
   if (column.type_code == kDateTimeTypeCode)
-    return FormatPackedDateTime(ReadPackedTemporal(5, first, reader));
+    return QuoteString(FormatPackedDateTime(ReadPackedTemporal(5, first, reader)));
   if (column.type_code == kTimeTypeCode)
-    return FormatPackedTime(ReadPackedTemporal(3, first, reader));
+    return QuoteString(FormatPackedTime(ReadPackedTemporal(3, first, reader)));
   switch (static_cast<FieldType>(column.type_code)) {
     case FieldType::kTiny:
       return ReadInteger(1, column.IsUnsigned(target_type), reader);
@@ -234,9 +281,9 @@ std::string ReadSourceLiteral(const SourceColumn& column, const DataType& target
     case FieldType::kNewDecimal:
       return ReadDecimal(first, second, reader);
     case FieldType::kFloat:
-      return ReadFloatingPoint<float>(reader);
+      return ReadFloatingPoint<float>(target_type, reader);
     case FieldType::kDouble:
-      return ReadFloatingPoint<double>(reader);
+      return ReadFloatingPoint<double>(target_type, reader);
     case FieldType::kDate: {
       const uint64_t date = ReadLittleEndian(3, reader);
       return fmt::format("'{:04}-{:02}-{:02}'", date >> 9, date >> 5 & 15, date & 31);
@@ -254,9 +301,9 @@ std::string ReadSourceLiteral(const SourceColumn& column, const DataType& target
     }
     case FieldType::kJson: {
       JsonReader document(reader.ReadRaw(ReadLittleEndian(first, reader)));
-      std::string text = document.ReadDocument();
+      const std::string text = document.ReadDocument();
       if (!document.ok()) reader.MarkFailed();
-      return text;
+      return fmt::format("{} {}", kDocumentIntroducer, QuoteString(text));
     }
     default:
       reader.MarkFailed();
@@ -273,13 +320,14 @@ uint64_t ReadLittleEndian(size_t size, ByteReader& reader) {
   return value;
 }
 
-std::string ReadLiteral(const SourceColumn& column, const DataType& target_type,
-                        ByteReader& reader) {
-  std::string literal = ReadSourceLiteral(column, target_type, reader);
+std::optional<std::string> ReadLiteral(const SourceColumn& column, const DataType& target_type,
+                                       ByteReader& reader) {
+  std::optional<std::string> literal = ReadSourceLiteral(column, target_type, reader);
+  if (!literal) return literal;
   // The search for a row must compare a text column with a text.
-  if (column.IsNumberStoredAsText(target_type)) return QuoteString(literal);
+  if (column.IsNumberStoredAsText(target_type)) return QuoteString(*literal);
   if (static_cast<FieldType>(column.type_code) == FieldType::kJson && target_type.IsString()) {
-    return fmt::format("CONVERT({} USING utf8mb4) COLLATE utf8mb4_0900_bin", literal);
+    return fmt::format("CONVERT({} USING utf8mb4) COLLATE utf8mb4_0900_bin", *literal);
   }
   return literal;
 }

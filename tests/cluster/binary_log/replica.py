@@ -89,6 +89,19 @@ def wait_for_replica(
     wait_until(has_caught_up, f"the replica to apply {gtids}", timeout_seconds=300)
 
 
+def wait_for_channel_error(connection: pymysql.Connection, source: pymysql.Connection) -> str:
+    """Returns the error at which the channel has stopped, or "" once it has caught up."""
+    gtids = get_position(source)[2]
+
+    def get_final_status() -> dict[str, Any]:
+        status = get_status_row(connection, "SHOW REPLICA STATUS")
+        arguments = (gtids, status["Executed_Gtid_Set"])
+        has_caught_up = query(connection, "SELECT GTID_SUBSET(%s, %s)", arguments) == [(1,)]
+        return status if has_caught_up or status["Last_SQL_Error"] else {}
+
+    return str(wait_until(get_final_status, "the channel to catch up or stop")["Last_SQL_Error"])
+
+
 def assert_equal_rows(left: pymysql.Connection, right: pymysql.Connection, database: str) -> None:
     tables = query(left, f"SHOW FULL TABLES FROM {database}")
     assert tables == query(right, f"SHOW FULL TABLES FROM {database}")

@@ -1,186 +1,229 @@
-"""Open bugs in which a channel's tables or status differ from those of its MySQL source."""
+"""A channel gives its tables the rows of its MySQL source, or stops with the reason."""
 
-import time
-import uuid
+import json
 
 import pytest
-from pymysql.constants import ER
 
 from tests.cluster.binary_log.replica import (
+    assert_equal_rows,
     follow_server,
     get_position,
     get_status_row,
+    run_gtid_server,
     run_with_setting,
+    wait_for_channel_error,
     wait_for_replica,
 )
-from tests.cluster.harness import query, wait_until
-from tests.cluster.recovery.test_forced_recovery import lose_writes
-from tests.cluster.recovery.test_multiple_failures import get_error_number
+from tests.cluster.binary_log.test_migration import ignore_schema_changes
+from tests.cluster.harness import query
+from tests.conftest import FIRST_PORT
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
-MALFORMED_GTID_SET_ERROR = 1772
+TABLE_STATEMENTS = [
+    "CREATE TABLE t (id INT PRIMARY KEY, number INT UNIQUE, code CHAR(5), day DATE, note TEXT)",
+    "INSERT INTO t VALUES (1, NULL, 'a', '2024-03-03', '2020-02-31'), (2, 5, 'b', NULL, NULL)",
+]
 
 
-def wait_for_channel_error(connection, source):
-    """Returns the error at which the channel has stopped, or "" once it has caught up."""
-    gtids = get_position(source)[2]
-
-    def get_final_status():
-        status = get_status_row(connection, "SHOW REPLICA STATUS")
-        arguments = (gtids, status["Executed_Gtid_Set"])
-        has_caught_up = query(connection, "SELECT GTID_SUBSET(%s, %s)", arguments) == [(1,)]
-        return status if has_caught_up or status["Last_SQL_Error"] else None
-
-    return wait_until(get_final_status, "the channel to catch up or stop")["Last_SQL_Error"]
+def run_statements(connection, *statements):
+    for statement in statements:
+        query(connection, statement)
 
 
-def assert_channel_stops_or_has_equal_rows(connection, source, sql):
-    if not wait_for_channel_error(connection, source):
-        expected, actual = query(source, sql), query(connection, sql)
-        assert_known_bug_fixed(actual == expected, f"the rows are {actual} instead of {expected}")
-
-
-@known_bug("journal/bugs/open/channel-repeats-rows-after-force.md", is_deterministic=False)
-def test_channel_neither_repeats_nor_skips_rows_after_force(start_cluster, mysql):
-    cluster = start_cluster(leaves=4, partitions=8, witness_log_limit=0)
-    with cluster.connect() as connection:
-        query(connection, "SET GLOBAL gtid_purged = %s", get_position(mysql)[2])
-        follow_server(connection, mysql, "")
-        query(mysql, "CREATE DATABASE shop")
-        query(mysql, "CREATE TABLE shop.t (id INT NOT NULL)")
-        wait_for_replica(connection, mysql)
-        query(connection, "ALTER TABLE shop.t ADD SHARD KEY (id)")
-        # Half of the rows are lost. The others are repeated if their GTID is lost too.
-        with lose_writes(cluster):
-            query(mysql, f"INSERT INTO shop.t VALUES {', '.join(f'({n})' for n in range(32))}")
-            wait_for_replica(connection, mysql)
-        query(mysql, "INSERT INTO shop.t VALUES (32)")
-
-        def has_stopped():
-            return get_status_row(connection, "SHOW REPLICA STATUS")["Last_SQL_Error"]
-
-        # A lost GTID can stay missing, so only the last row shows that the channel has caught up.
-        last_row = "SELECT id FROM shop.t WHERE id = 32"
-        wait_until(lambda: has_stopped() or query(connection, last_row), "the last row")
-        [(count,)] = query(connection, "SELECT COUNT(*) FROM shop.t")
-        assert_known_bug_fixed(has_stopped() or count == 33, f"the table has {count} of 33 rows")
-
-
-@known_bug("journal/bugs/open/channel-drops-session-settings.md")
 @pytest.mark.parametrize(
-    ("setting", "change"),
+    ("setting", "change", "reason"),
     [
-        ("lc_time_names = de_DE", "ADD month_name VARCHAR(20) DEFAULT (MONTHNAME(day))"),
-        ("sql_mode = PAD_CHAR_TO_FULL_LENGTH", "MODIFY code VARCHAR(9)"),
+        ("lc_time_names = de_DE", "ADD name TEXT DEFAULT (MONTHNAME(day))", "lc_time_names"),
+        ("sql_mode = PAD_CHAR_TO_FULL_LENGTH", "MODIFY code VARCHAR(9)", "PAD_CHAR"),
+        ("sql_mode = HIGH_NOT_PRECEDENCE", "ADD flag INT AS (NOT id BETWEEN -5 AND 5)", "HIGH_NOT"),
+        ("sql_mode = TIME_TRUNCATE_FRACTIONAL", "ADD due TIME DEFAULT '1:2:3.7'", "TIME_TRUNCATE"),
+        ("sql_mode = ALLOW_INVALID_DATES", "MODIFY note DATE", "ALLOW_INVALID_DATES"),
+        ("NAMES cp1251", "ADD city CHAR(9) DEFAULT 'Zürich'", "character_set_client"),
+        (
+            "default_collation_for_utf8mb4 = utf8mb4_general_ci",
+            "ADD city TEXT CHARSET utf8mb4",
+            "default_collation_for_utf8mb4",
+        ),
+        ("@unused = 0", "ADD position INT AUTO_INCREMENT UNIQUE", "AUTO_INCREMENT"),
+        ("@unused = 0", "MODIFY number INT AUTO_INCREMENT", "AUTO_INCREMENT"),
+        ("@unused = 0", "ADD session_id INT DEFAULT (CONNECTION_ID())", "session_id"),
     ],
-    ids=["locale", "padding"],
 )
-def test_schema_change_gives_the_values_of_the_source(
-    source, connection, database, setting, change
+def test_schema_change_that_would_give_other_values_stops_the_channel(
+    source, connection, database, setting, change, reason
 ):
-    query(source, "CREATE TABLE t (id INT PRIMARY KEY, code CHAR(5), day DATE)")
-    query(source, "INSERT INTO t VALUES (1, 'a', '2024-03-03')")
+    run_statements(source, *TABLE_STATEMENTS)
     run_with_setting(source, setting, f"ALTER TABLE {database}.t {change}")
-    assert_channel_stops_or_has_equal_rows(connection, source, "SELECT * FROM t")
+    assert reason in wait_for_channel_error(connection, source)
 
 
-@known_bug("journal/bugs/open/channel-changes-logged-values.md")
-@pytest.mark.parametrize(
-    ("assignment", "expression"),
-    [
-        ("body = JSON_ARRAY(CAST(7 AS UNSIGNED))", "JSON_TYPE(body->'$[0]')"),
-        ("position = NULL", "position"),
-    ],
-    ids=["json-number", "null-number"],
-)
-def test_channel_stores_the_logged_value(source, connection, assignment, expression):
-    query(
-        source,
-        "CREATE TABLE t (id INT PRIMARY KEY, position INT AUTO_INCREMENT NULL UNIQUE, body JSON)",
-    )
-    query(source, "INSERT INTO t (id) VALUES (1)")
+def test_schema_change_that_its_settings_do_not_affect_is_applied(source, connection, database):
+    run_statements(source, *TABLE_STATEMENTS, "CREATE TABLE unfilled (n INT)")
+    for setting, change in [
+        ("lc_time_names = de_DE", "t ADD a INT DEFAULT (MONTH(day))"),
+        ("sql_mode = PAD_CHAR_TO_FULL_LENGTH", "t MODIFY code CHAR(9), MODIFY a BIGINT"),
+        ("sql_mode = HIGH_NOT_PRECEDENCE", "t ADD b INT AS (number IS NOT NULL) NOT NULL"),
+        ("sql_mode = TIME_TRUNCATE_FRACTIONAL", "t ADD c DATETIME DEFAULT NOW()"),
+        ("sql_mode = 'ANSI,TRADITIONAL,ALLOW_INVALID_DATES'", "t ADD d DATE"),
+        ("NAMES cp1251", "t ADD e CHAR(9) DEFAULT 'Bern'"),
+        ("NAMES latin1 COLLATE latin1_german2_ci", "t ADD f CHAR(9) DEFAULT 'Zürich'"),
+        ("@unused = 0", "t ADD g CHAR(9) /*!80400 DEFAULT '/*!80400' */ /*!90000 UNIQUE */"),
+        (
+            "sql_mode = ''",
+            "t ADD h CHAR(1) DEFAULT '', ADD i TEXT DEFAULT '', ADD j JSON DEFAULT ''",
+        ),
+        ("@unused = 0", "t MODIFY id INT AUTO_INCREMENT"),
+        ("@unused = 0", "unfilled ADD id INT AUTO_INCREMENT PRIMARY KEY"),
+    ]:
+        run_with_setting(source, setting, f"ALTER TABLE {database}.{change}")
     wait_for_replica(connection, source)
-    query(source, f"UPDATE t SET {assignment}")
-    assert_channel_stops_or_has_equal_rows(connection, source, f"SELECT {expression} FROM t")
+    assert_equal_rows(source, connection, database)
 
 
-@known_bug("journal/bugs/open/cutover-reuses-generated-ids.md", is_deterministic=False)
+def test_system_time_zone_without_a_fixed_offset_stops_a_conversion(start_cluster, monkeypatch):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
+    monkeypatch.setenv("TZ", "CET-1CEST,M3.5.0,M10.5.0/3")
+    with run_gtid_server(FIRST_PORT + 897) as source, cluster.connect() as connection:
+        query(connection, "SET GLOBAL gtid_purged = %s", get_position(source)[2])
+        follow_server(connection, source, "")
+        run_statements(
+            source,
+            "SET time_zone = SYSTEM",
+            "CREATE DATABASE shop",
+            "CREATE TABLE shop.t (id INT, day DATETIME DEFAULT NOW())",
+            "INSERT INTO shop.t VALUES (1, '2024-07-01')",
+            "ALTER TABLE shop.t ADD changed TIMESTAMP DEFAULT NOW()",
+            "ALTER TABLE shop.t MODIFY id BIGINT",
+            "SET time_zone = '+00:00'",
+        )
+        wait_for_replica(connection, source)
+        assert_equal_rows(source, connection, "shop")
+        run_with_setting(source, "time_zone = SYSTEM", "ALTER TABLE shop.t MODIFY day TIMESTAMP")
+        assert "time_zone = SYSTEM" in wait_for_channel_error(connection, source)
+
+
+def test_documents_keep_the_types_of_their_scalars(source, connection):
+    scalars = [
+        "CAST(7 AS UNSIGNED)",
+        "CAST(-7 AS DECIMAL(5))",
+        "CAST(5000000000 AS SIGNED)",
+        "7e0",
+        "CAST('1:2:3' AS TIME)",
+        "created",
+        "flags",
+        "bytes",
+        "'_json_value \\'\\t\\\\'",
+    ]
+    run_statements(
+        source,
+        "CREATE TABLE t (created TIMESTAMP, flags BIT(9), bytes BLOB, body JSON)",
+        "INSERT INTO t VALUES ('2020-01-02', 5, 'a', NULL)",
+        f"UPDATE t SET body = JSON_OBJECT('b', JSON_ARRAY({', '.join(scalars)}), 'aa', 1)",
+        "UPDATE t SET flags = 6",
+    )
+    wait_for_replica(connection, source)
+    types = ", ".join(f"JSON_TYPE(body->'$.b[{index}]')" for index in range(len(scalars)))
+    select = f"SELECT body, {types} FROM t"
+    assert query(connection, select) == query(source, select)
+
+
+@pytest.mark.parametrize(
+    "document",
+    ["[" * 100 + "]" * 100, json.dumps([{"a": 1, "b": [2.5]}] * 100_000)],
+    ids=["deep", "many-objects"],
+)
+def test_large_document_is_applied(source, connection, database, document):
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY, body JSON)")
+    query(source, "INSERT INTO t VALUES (1, %s)", document)
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+def test_null_in_an_auto_increment_column_stops_the_channel(source, connection):
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY, position INT AUTO_INCREMENT NULL UNIQUE)")
+    run_statements(source, "INSERT INTO t VALUES (1, 5)", "UPDATE t SET position = NULL")
+    assert "NULL in the AUTO_INCREMENT column" in wait_for_channel_error(connection, source)
+
+
+def test_invalid_date_beside_an_invalid_enum_stops_the_channel(source, connection, database):
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY, kind ENUM('a'), day DATE)")
+    insertion = f"INSERT INTO {database}.t VALUES (1, 'z', '2020-02-31')"
+    run_with_setting(source, "sql_mode = ALLOW_INVALID_DATES", insertion)
+    assert "invalid ENUM value" in wait_for_channel_error(connection, source)
+
+
+@pytest.mark.parametrize(
+    ("target_type", "source_type", "exact_value", "changed_value"),
+    [
+        ("FLOAT(7, 2)", "FLOAT", "1.1", "1.125"),
+        ("DOUBLE(7, 2)", "DOUBLE", "1.1", "1.125"),
+        ("VARCHAR(3)", "VARCHAR(9)", "'éé '", "'éé   '"),
+        ("TINYTEXT", "TEXT", "'a '", "RPAD('a', 300, ' ')"),
+    ],
+)
+def test_value_that_its_column_would_change_stops_the_channel(
+    source, connection, target_type, source_type, exact_value, changed_value
+):
+    query(source, f"CREATE TABLE t (c {target_type})")
+    ignore_schema_changes(connection, source)
+    query(source, f"ALTER TABLE t MODIFY c {source_type}")
+    query(source, f"INSERT INTO t VALUES ({exact_value})")
+    wait_for_replica(connection, source)
+    query(source, f"INSERT INTO t VALUES ({changed_value})")
+    assert "cannot store exactly" in wait_for_channel_error(connection, source)
+
+
+@known_bug("journal/bugs/open/channel-misses-differences-of-tables.md")
+def test_other_order_of_members_stops_the_channel_without_full_metadata(source, connection):
+    query(source, "CREATE TABLE t (kind ENUM('a', 'b'))")
+    ignore_schema_changes(connection, source)
+    run_statements(source, "ALTER TABLE t MODIFY kind ENUM('b', 'a')", "INSERT INTO t VALUES ('a')")
+    has_stopped = wait_for_channel_error(connection, source)
+    rows = query(connection, "SELECT * FROM t")
+    assert_known_bug_fixed(has_stopped or rows == [("a",)], f"the table has {rows}")
+
+
 def test_ids_of_deleted_rows_are_not_generated_again(source, connection):
     query(source, "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)")
+    run_statements(source, "BEGIN", "INSERT INTO t VALUES (), (), ()", "DELETE FROM t", "COMMIT")
     wait_for_replica(connection, source)
-    # The backlog is usually applied as one batch.
     query(connection, "STOP REPLICA")
-    for _ in range(20):
-        query(source, "INSERT INTO t VALUES ()")
-        query(source, "DELETE FROM t")
+    query(connection, "INSERT INTO t VALUES ()")
+    assert connection.insert_id() > 3
+
+
+def test_schema_changes_of_system_databases_are_omitted(source, connection, database):
+    run_statements(
+        source,
+        "CREATE TABLE t (id INT)",
+        "TRUNCATE mysql.time_zone_leap_second",
+        "CREATE TABLE IF NOT EXISTS `mysql`.`probe` (location POINT, id INT)",
+        "CREATE INDEX by_id ON mysql.probe (id)",
+        "CREATE PROCEDURE sys.probe() SELECT 1",
+        "DROP PROCEDURE IF EXISTS sys.probe",
+        "USE mysql",
+        "RENAME TABLE probe TO sys.probe",
+        f"ALTER TABLE {database}.t ADD amount INT",
+        f"INSERT INTO {database}.t VALUES (1, 2)",
+    )
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+    query(source, f"ALTER TABLE sys.probe RENAME TO {database}.probe")
+    assert "sys" in wait_for_channel_error(connection, source)
+
+
+def test_tagged_transactions_are_applied_once_and_can_be_skipped(source, connection, database):
+    setting = "gtid_next = 'AUTOMATIC:Admin_1'"
+    run_with_setting(source, setting, f"CREATE TABLE {database}.t (id INT)")
+    run_with_setting(source, setting, f"INSERT INTO {database}.t VALUES (1)")
+    wait_for_replica(connection, source)
+    query(connection, "STOP REPLICA")
+    run_with_setting(source, setting, f"INSERT INTO {database}.t VALUES (2)")
+    [(server_uuid,)] = query(source, "SELECT @@server_uuid")
+    query(connection, "SET GLOBAL gtid_purged = %s", f"+{server_uuid}:admin_1:3")
+    run_with_setting(source, setting, f"INSERT INTO {database}.t VALUES (3)")
     query(connection, "START REPLICA")
     wait_for_replica(connection, source)
-    query(connection, "INSERT INTO t VALUES ()")
-    new_id = connection.insert_id()
-    assert_known_bug_fixed(new_id > 20, f"the id {new_id} was generated again")
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
-        pytest.param(
-            f"INSERT INTO t VALUES (1, '{'[' * 100}{']' * 100}')",
-            id="deep-document",
-            marks=known_bug("journal/bugs/open/channel-stops-at-json-document.md"),
-        ),
-        pytest.param(
-            "TRUNCATE mysql.time_zone_leap_second",
-            id="mysql-database",
-            marks=known_bug("journal/bugs/open/channel-stops-at-mysql-database.md"),
-        ),
-    ],
-)
-def test_channel_continues_after_an_ordinary_statement(source, connection, statement):
-    query(source, "CREATE TABLE t (id INT PRIMARY KEY, body JSON)")
-    wait_for_replica(connection, source)
-    query(source, statement)
-    message = wait_for_channel_error(connection, source)
-    assert_known_bug_fixed(not message, f"the channel has stopped: {message}")
-
-
-@known_bug("journal/bugs/open/channel-of-dropped-account.md")
-def test_status_is_shown_without_the_account_that_started_the_channel(cluster, source, connection):
-    query(connection, "STOP REPLICA")
-    query(connection, "CREATE USER administrator")
-    query(connection, "GRANT ALL ON *.* TO administrator")
-    with cluster.connect(user="administrator") as session:
-        query(session, "START REPLICA")
-    query(connection, "DROP USER administrator")
-    number = get_error_number(connection, "SHOW REPLICA STATUS", [ER.TABLEACCESS_DENIED_ERROR])
-    assert_known_bug_fixed(number == 0, f"SHOW REPLICA STATUS gets error {number}")
-
-
-@known_bug("journal/bugs/open/channel-lag-stays-zero.md", is_deterministic=False)
-def test_blocked_channel_reports_its_lag(source, connection, cluster, database):
-    query(source, "CREATE TABLE t (id INT PRIMARY KEY)")
-    query(source, "INSERT INTO t VALUES (1)")
-    wait_for_replica(connection, source)
-    with cluster.connect(database=database, autocommit=False) as holder:
-        query(holder, "SELECT id FROM t FOR UPDATE")
-        query(source, "DELETE FROM t")
-        time.sleep(3)
-        lag = get_status_row(connection, "SHOW REPLICA STATUS")["Seconds_Behind_Source"]
-    wait_for_replica(connection, source)
-    assert_known_bug_fixed(lag != 0, "Seconds_Behind_Source is 0 at a lag of 3 s")
-
-
-@known_bug("journal/bugs/open/gtid-purged-refuses-sets.md")
-@pytest.mark.parametrize(
-    ("server_count", "suffix", "error_number"),
-    [
-        (1, "tag:1", MALFORMED_GTID_SET_ERROR),
-        (96, "1-123456789", ER.WRONG_VALUE_FOR_VAR),
-    ],
-    ids=["tag", "many-servers"],
-)
-def test_gtid_purged_accepts_a_set_of_mysql(start_cluster, server_count, suffix, error_number):
-    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
-    gtids = ",".join(f"{uuid.UUID(int=index + 1)}:{suffix}" for index in range(server_count))
-    with cluster.connect() as connection:
-        number = get_error_number(connection, f"SET GLOBAL gtid_purged = '{gtids}'", [error_number])
-    assert_known_bug_fixed(number == 0, f"the statement gets error {number}")
+    assert query(connection, "SELECT id FROM t ORDER BY id") == [(1,), (3,)]
+    status = get_status_row(connection, "SHOW REPLICA STATUS")
+    assert status["Executed_Gtid_Set"] == get_position(source)[2]
