@@ -131,21 +131,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A cancelled takeover makes a solo leaf commit without its witnesses (open)](bugs/open/cancelled-takeover-leaves-gap.md)
 - [A large cascade must fit in memory (open)](bugs/open/cascade-does-not-spill.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
-- [A channel changes some logged values (open)](bugs/open/channel-changes-logged-values.md)
-- [A channel drops settings of the source's session (open)](bugs/open/channel-drops-session-settings.md)
-- [A lagging channel reports no lag (open)](bugs/open/channel-lag-stays-zero.md)
-- [A running channel loses its password in a rotation of the cluster's secret (open)](bugs/open/channel-loses-password-after-rotation.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
-- [A channel stalls without the account that started it (open)](bugs/open/channel-of-dropped-account.md)
-- [After FORCE, a channel applies transactions a second time (open)](bugs/open/channel-repeats-rows-after-force.md)
-- [A channel stops at the views of Twinleaf's own binary log (open)](bugs/open/channel-stops-at-invoker-view.md)
-- [A large or deep JSON document stops a channel (open)](bugs/open/channel-stops-at-json-document.md)
-- [A schema change in the database mysql stops a channel (open)](bugs/open/channel-stops-at-mysql-database.md)
 - [CHECKSUM TABLE differs from MySQL's for equal rows (open)](bugs/open/checksum-differs-from-mysql.md)
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [With the binary log on, a commit reads old rows on a leaf's event loop (open)](bugs/open/commit-reads-disk-on-loop.md)
 - [Computed results keep the display width of TINYINT(1) (open)](bugs/open/computed-tinyint-is-boolean.md)
-- [The source's generated ids are generated again after a cutover (open)](bugs/open/cutover-reuses-generated-ids.md)
 - [One damaged block ends the binary log (open)](bugs/open/damaged-block-ends-binary-log.md)
 - [A solo leaf with a damaged block is never replaced (open)](bugs/open/damaged-solo-leaf-blocks-takeover.md)
 - [Some text results ignore the connection's collation (open)](bugs/open/default-collation-of-some-results.md)
@@ -165,7 +155,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A full-text prefix ignores accents in accent-sensitive collations (open)](bugs/open/fulltext-prefix-ignores-accents.md)
 - [SQLAlchemy and Alembic do not see GLOBAL indexes (open)](bugs/open/global-index-is-not-reflected.md)
 - [A read of gtid_executed ignores KILL (open)](bugs/open/gtid-executed-ignores-kill.md)
-- [gtid_purged refuses tagged GTIDs and long sets (open)](bugs/open/gtid-purged-refuses-sets.md)
 - [KEY_COLUMN_USAGE lists the hidden column of an expression (open)](bugs/open/hidden-column-in-key-usage.md)
 - [An immutable backup cannot be restored (open)](bugs/open/immutable-backup-cannot-be-restored.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
@@ -187,7 +176,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [DROP, TRUNCATE and RENAME wait for as long as long transactions overlap (open)](bugs/open/overlapping-writers-starve-drop.md)
 - [A point read fails in a large REPEATABLE READ transaction (open)](bugs/open/own-write-read-exceeds-memory.md)
-- [A paused aggregator stops a channel (open)](bugs/open/paused-aggregator-stops-channel.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [A promoted standby lacks three global variables of its source (open)](bugs/open/promotion-drops-global-variables.md)
 - [PROMOTE STANDBY fails with an error that has ended (open)](bugs/open/promotion-fails-with-stale-error.md)
@@ -458,18 +446,32 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The binary log omitted the rows of RESTORE TABLE](bugs/fixed/replication/binary-log-omits-restored-table.md)
 - [The binary log omitted the settings of a schema change](bugs/fixed/replication/binary-log-omits-session-settings.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
+- [A channel changed some logged values](bugs/fixed/replication/channel-changes-logged-values.md)
 - [A channel from MySQL diverged without an error](bugs/fixed/replication/channel-diverges-from-mysql.md)
+- [A channel dropped settings of the source's session](bugs/fixed/replication/channel-drops-session-settings.md)
 - [A channel dropped the rows of an XA transaction](bugs/fixed/replication/channel-drops-xa-transaction.md)
+- [A channel's transaction of millions of rows exceeded the memory limit](bugs/fixed/replication/channel-exceeds-memory-limit.md)
 - [A channel stored other values if a column's type differed](bugs/fixed/replication/channel-ignores-column-types.md)
+- [A lagging channel reported no lag](bugs/fixed/replication/channel-lag-stays-zero.md)
+- [A running channel lost its password in a rotation of the cluster's secret](bugs/fixed/replication/channel-loses-password-after-rotation.md)
+- [A channel stalled without the account that started it](bugs/fixed/replication/channel-of-dropped-account.md)
+- [After FORCE, a channel applied transactions a second time](bugs/fixed/replication/channel-repeats-rows-after-force.md)
+- [A channel rounded numbers and dropped trailing spaces](bugs/fixed/replication/channel-rounds-values.md)
 - [A channel ran cascades that its source did not](bugs/fixed/replication/channel-runs-cascades-that-source-lacks.md)
 - [A channel stopped at harmless types and statements](bugs/fixed/replication/channel-stopped-at-harmless-differences.md)
+- [A channel stopped at the views of Twinleaf's own binary log](bugs/fixed/replication/channel-stops-at-invoker-view.md)
+- [A large or deep JSON document stopped a channel](bugs/fixed/replication/channel-stops-at-json-document.md)
+- [A schema change in the database mysql stopped a channel](bugs/fixed/replication/channel-stops-at-mysql-database.md)
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
+- [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
 - [The check of a dump's position refused safe dumps](bugs/fixed/replication/dump-check-refused-safe-dumps.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
 - [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)
+- [gtid_purged refused tagged GTIDs and long sets](bugs/fixed/replication/gtid-purged-refuses-sets.md)
 - [The commits of job threads left no evidence](bugs/fixed/replication/job-commits-leave-no-evidence.md)
 - [A restart after a large commit started a loop of failovers](bugs/fixed/replication/large-commit-failover-loop.md)
+- [A paused aggregator stopped a channel](bugs/fixed/replication/paused-aggregator-stops-channel.md)
 - [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
