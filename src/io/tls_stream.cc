@@ -142,14 +142,20 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   void SetInputPaused(bool is_paused) override {
-    is_paused_by_handler_ = is_paused;
-    stream_->SetInputPaused(is_paused || !handshake_input_.empty());
+    if (is_paused && !std::exchange(is_transport_paused_, true)) stream_->SetInputPaused(true);
     BufferedStream::SetInputPaused(is_paused);
   }
 
   std::string GetPeerAddress() const override { return stream_->GetPeerAddress(); }
 
  private:
+  // `stream_` resumes only once the handler has had the decrypted input, which bounds that input.
+  bool HasWithheldInput() const override { return is_transport_paused_; }
+  void DeliverWithheldInput() override {
+    is_transport_paused_ = false;
+    stream_->SetInputPaused(!handshake_input_.empty());
+  }
+
   // Lets OpenSSL read the input and append to the output of `stream_` without buffers between.
   static const BIO_METHOD* GetTransportMethod() {
     static const BIO_METHOD* const method = [] {
@@ -194,7 +200,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   void RunHandshakeStep() {
     if (is_closed()) return;
-    stream_->SetInputPaused(is_paused_by_handler_);
+    stream_->SetInputPaused(is_transport_paused_);
     DecryptInput(std::exchange(handshake_input_, {}));
   }
 
@@ -252,7 +258,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   std::string handshake_input_;  // The input of the queued step. `stream_` is paused meanwhile.
   std::string plain_output_;
   bool is_flush_scheduled_ = false;
-  bool is_paused_by_handler_ = false;
+  bool is_transport_paused_ = false;
 };
 
 }  // namespace

@@ -22,6 +22,7 @@ class ManualStream final : public BufferedStream {
   size_t GetPendingOutputSize() const override { return output_.size(); }
   std::string GetPeerAddress() const override { return "peer:1"; }
 
+  using BufferedStream::is_accepting_input;
   void TransferOutput(ManualStream& peer) { peer.DeliverInput(std::exchange(output_, {})); }
 
  private:
@@ -70,6 +71,44 @@ TEST(TlsStreamTest, ReplacesItsKeyAtTheUsageLimit) {
     EXPECT_EQ(std::exchange(recorder.received, {}), message);
   }
   EXPECT_EQ(update_indexes, std::set({3, 6}));
+  process.Kill();
+}
+
+TEST(TlsStreamTest, TransportStaysPausedUntilTheDecryptedInputIsConsumed) {
+  // Takes one byte, and pauses.
+  struct SlowReader final : StreamHandler {
+    size_t HandleInput(std::string_view /*input*/) override {
+      stream->SetInputPaused(true);
+      return 1;
+    }
+    void HandleClose(const Status& reason) override { ADD_FAILURE() << reason; }
+
+    Stream* stream = nullptr;
+  };
+  simulated_io::Simulator simulator(1);
+  simulated_io::Process process(&simulator.GetHost("node"));
+  EventLoop* loop = process.CreateLoop("main", Runtime::Priority::kNormal).loop;
+  const auto context = *TlsContext::CreateWithSharedSecret("secret");
+  auto* sending = new ManualStream(loop);
+  auto* receiving = new ManualStream(loop);
+  const auto client =
+      context->WrapStream(std::unique_ptr<Stream>(sending), TlsContext::Role::kClient, loop);
+  const auto server =
+      context->WrapStream(std::unique_ptr<Stream>(receiving), TlsContext::Role::kServer, loop);
+  SlowReader reader;
+  reader.stream = server.get();
+  server->SetHandler(&reader);
+  client->GetOutputBuffer().append("abc");
+  sending->TransferOutput(*receiving);
+  receiving->TransferOutput(*sending);
+  sending->TransferOutput(*receiving);
+
+  for (int index = 0; index < 3; ++index) {
+    server->SetInputPaused(false);
+    EXPECT_FALSE(receiving->is_accepting_input());
+    simulator.RunFor(std::chrono::milliseconds(10));
+  }
+  EXPECT_TRUE(receiving->is_accepting_input());
   process.Kill();
 }
 
