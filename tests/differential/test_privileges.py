@@ -170,3 +170,72 @@ def test_result_columns_name_the_view(cluster, mysql_port):
             return [(field.db, field.org_table, field.org_name) for field in cursor._result.fields]
 
     assert list_origins(cluster.mysql_ports[0]) == list_origins(mysql_port)
+
+
+def test_revoke_all_on_all_objects_removes_every_grant(cluster, mysql_port):
+    def list_grants(port):
+        with create_schema(port) as root:
+            query(root, "GRANT PROCESS ON *.* TO clerk WITH GRANT OPTION")
+            query(root, "GRANT SELECT ON other.t TO clerk WITH GRANT OPTION")
+            query(root, "REVOKE ALL PRIVILEGES ON *.* FROM clerk")
+            return [text.replace("`*`", "*") for (text,) in query(root, "SHOW GRANTS FOR clerk")]
+
+    assert list_grants(cluster.mysql_ports[0]) == list_grants(mysql_port)
+
+
+@pytest.mark.parametrize("clause", ["IF EXISTS SELECT ON other.*", "SELECT ON *.*"])
+def test_revoke_skips_an_account_without_the_grant(cluster, mysql_port, clause):
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        with create_schema(port) as root:
+            query(root, f"GRANT {clause.removeprefix('IF EXISTS')} TO clerk")
+            query(root, f"REVOKE {clause} FROM clerk, staff")
+            assert "SELECT" not in str(query(root, "SHOW GRANTS FOR clerk"))
+
+
+def test_grant_on_a_current_database_named_like_the_wildcard_is_not_global(cluster):
+    with create_schema(cluster.mysql_ports[0]) as root:
+        query(root, "CREATE DATABASE `*`")
+        query(root, "USE `*`")
+        with pytest.raises(pymysql.NotSupportedError):
+            query(root, "GRANT SELECT ON * TO clerk")
+        query(root, "DROP DATABASE `*`")
+
+
+def test_host_pattern_comes_before_any_host(cluster, mysql_port):
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        with create_schema(port) as root:
+            query(root, "CREATE USER clerk@'%.0.0.1' ACCOUNT LOCK")
+            with pytest.raises(pymysql.MySQLError, match="3118"):
+                pymysql.connect(host=HOST, port=port, user="clerk")
+            query(root, "DROP USER clerk@'%.0.0.1'")
+
+
+def test_change_of_an_administrator_needs_more_than_create_user(cluster, mysql_port):
+    statements = (
+        "ALTER USER owner IDENTIFIED BY 'taken'",
+        "SET PASSWORD FOR owner = 'taken'",
+        "ALTER USER owner ACCOUNT LOCK",
+        "REVOKE ALL, GRANT OPTION FROM owner",
+        "SET DEFAULT ROLE NONE TO owner",
+        "DROP USER owner",
+    )
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        with create_schema(port) as root:
+            query(root, "CREATE USER owner")
+            query(root, "GRANT ALL ON *.* TO owner")
+            query(root, "GRANT CREATE USER ON *.* TO clerk")
+            with pymysql.connect(host=HOST, port=port, user="clerk") as clerk:
+                for statement in statements:
+                    with pytest.raises(pymysql.MySQLError, match="1227|1044"):
+                        query(clerk, statement)
+                query(clerk, "ALTER USER staff IDENTIFIED BY 'allowed'")
+            query(root, "DROP USER owner")
+
+
+def test_change_of_the_plugin_does_not_succeed_with_the_old_password(cluster):
+    statement = "ALTER USER clerk IDENTIFIED WITH caching_sha2_password"
+    with create_schema(cluster.mysql_ports[0]) as root:
+        query(root, statement)
+        query(root, f"{statement} BY 'old'")
+        with pytest.raises(pymysql.NotSupportedError, match="expired passwords"):
+            query(root, statement)

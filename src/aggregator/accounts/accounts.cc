@@ -338,6 +338,17 @@ Account AccountDirectory::MergeRoles(const Account& account, RoleSet roles) cons
   return merged;
 }
 
+Status AccountDirectory::CheckChangeIsAllowed(const Account& actor,
+                                              const AccountName& target) const {
+  const Account* account = Find(target.user, target.host);
+  if (account == nullptr || (target.user == actor.name() && target.host == actor.host())) {
+    return OkStatus();
+  }
+  const Privileges held =
+      GetPrivileges(MergeRoles(*account, ListGrantedRoles(*account)), kAnyObject, kAnyObject);
+  return CheckPrivileges(actor, held & privilege::kSuper);
+}
+
 StatusOr<const Account*> AccountDirectory::GetCreator(const catalog::View& view) const {
   const Account* creator = FindDefiner(view.creator_name, view.creator_host);
   if (creator == nullptr) {
@@ -366,7 +377,8 @@ Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const
 const Account* AccountDirectory::FindForLogin(std::string_view name,
                                               std::string_view client_host) const {
   const auto get_specificity = [](const Account& account) {
-    return account.host().find_first_of("%_");
+    // As in MySQL, "%" comes after every other pattern.
+    return std::pair(account.host().find_first_of("%_"), account.host() != "%");
   };
   const std::string prefix = MakeAccountKey(name, "");
   const Account* best = nullptr;

@@ -140,6 +140,9 @@ class AccountDirectory {
     return MergeRoles(account, ListDefaultRoles(account));
   }
 
+  // Fails if `target` has SUPER, also through a role, and `actor` does not.
+  Status CheckChangeIsAllowed(const Account& actor, const AccountName& target) const;
+
   // Fails with errors::kUnknownDefiner if the account that created `view` does not exist.
   StatusOr<const Account*> GetCreator(const catalog::View& view) const;
   // Fails unless the account that created `view` may still read its sources.

@@ -30,6 +30,7 @@ struct Target {
   std::optional<std::string> password_record;
   uint64_t new_account_id = 0;
   sql::SecondaryPassword secondary_password = sql::SecondaryPassword::kUnchanged;
+  bool has_plugin = false;
 };
 
 Status MakeOperationError(Kind kind, const Target& target, std::string_view cause) {
@@ -71,6 +72,7 @@ StatusOr<std::vector<Target>> ResolveTargets(const sql::AccountStatement& statem
                                                    : Target{account.user.name, account.user.host});
     TL_RETURN_IF_ERROR(ValidateAccount(account, targets.back()));
     targets.back().secondary_password = account.secondary_password;
+    targets.back().has_plugin = !account.plugin.empty();
     targets.back().new_account_id = (*session.thread().environment().random)();
   }
   return targets;
@@ -80,6 +82,9 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
                                       const Session& session) {
   TL_ASSIGN_OR_RETURN(const std::string database,
                       session.ResolveDatabase(statement.object.database));
+  if (database == kAnyObject && statement.object.database.empty()) {
+    return MakeUnsupportedError("grants on a database named `*`");
+  }
   // REVOKE can still remove a longer name that an earlier release has stored.
   for (const std::string& name : {database, statement.object.name}) {
     if (statement.kind == Kind::kGrant &&
@@ -122,13 +127,23 @@ Status Authorize(const sql::AccountStatement& statement, const std::vector<Targe
   return is_own_password ? OkStatus() : CheckPrivileges(actor, privilege::kCreateUser);
 }
 
-Status ApplyGrant(Kind kind, const Account::Grant& grant, Account& account) {
-  if (kind == Kind::kGrant) {
+// As in MySQL, REVOKE ALL ON *.* also removes the grants on databases and tables.
+bool RevokesAllGrants(const sql::AccountStatement& statement, const Account::Grant& grant) {
+  return statement.revokes_all_objects ||
+         (statement.kind == Kind::kRevoke && grant.database() == kAnyObject &&
+          statement.privileges.front() == "ALL");
+}
+
+Status ApplyGrant(const sql::AccountStatement& statement, const Account::Grant& grant,
+                  Account& account) {
+  if (statement.kind == Kind::kGrant) {
     AddGrant(grant, account);
     return OkStatus();
   }
   Account::Grant* found = FindGrant(grant, account);
   if (found == nullptr) {
+    // Every account has USAGE on *.*.
+    if (statement.has_existence_condition || grant.database() == kAnyObject) return OkStatus();
     return MakeError(errors::kNoSuchGrant,
                      "There is no such grant defined for user '{}' on host '{}'", account.name(),
                      account.host());
@@ -144,7 +159,11 @@ Status ApplyGrant(Kind kind, const Account::Grant& grant, Account& account) {
 Status ApplyPasswords(const Target& target, Account& account) {
   if (target.secondary_password == sql::SecondaryPassword::kDiscard)
     account.clear_secondary_password_record();
-  if (!target.password_record) return OkStatus();
+  if (!target.password_record) {
+    if (!target.has_plugin || account.password_record().empty()) return OkStatus();
+    // MySQL replaces the password with an empty one that has expired.
+    return MakeUnsupportedError("expired passwords; add BY 'password' to IDENTIFIED WITH");
+  }
   if (target.secondary_password == sql::SecondaryPassword::kRetainCurrent) {
     if (account.password_record().empty()) {
       return MakeError(errors::kEmptySecondaryPassword,
@@ -196,8 +215,11 @@ Status ApplyToAccount(const sql::AccountStatement& statement, const Target& targ
     role.set_is_default(true);
   }
   if (statement.requires_tls) account.set_requires_tls(*statement.requires_tls);
-  if (statement.revokes_all_objects) account.clear_grants();
-  if (!grant.database().empty()) TL_RETURN_IF_ERROR(ApplyGrant(statement.kind, grant, account));
+  if (RevokesAllGrants(statement, grant)) {
+    account.clear_grants();
+  } else if (!grant.database().empty()) {
+    TL_RETURN_IF_ERROR(ApplyGrant(statement, grant, account));
+  }
   return OkStatus();
 }
 
@@ -221,7 +243,8 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
     TL_ASSIGN_OR_RETURN(grant, ResolveGrant(statement, session));
   }
   session.SynchronizeMetadata();
-  TL_RETURN_IF_ERROR(Authorize(statement, targets, grant, session.account()));
+  const Account actor = session.account();
+  TL_RETURN_IF_ERROR(Authorize(statement, targets, grant, actor));
   TL_RETURN_IF_ERROR(session.table_locks().AdmitDefinitionChange());
   SqlThread& thread = session.thread();
   io::RunOnWorker(*thread.environment().workers, [&] {
@@ -238,6 +261,11 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
                             !HasAdministrator(accounts, /*allows_tls=*/false);
     std::set<std::string> keys;
     for (const Target& target : targets) {
+      if (statement.kind != Kind::kCreateUser &&
+          (statement.kind != Kind::kGrant || target.password_record)) {
+        TL_RETURN_IF_ERROR(
+            metadata.accounts.CheckChangeIsAllowed(actor, {target.name, target.host}));
+      }
       TL_RETURN_IF_ERROR(ApplyToAccount(statement, target, grant, accounts));
       keys.insert(MakeAccountKey(target.name, target.host));
       if (statement.kind != Kind::kDropUser) continue;

@@ -87,12 +87,16 @@ Status ExecuteStatement(const sql::RoleStatement& statement, const Request& requ
   TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
   session.SynchronizeMetadata();
   const RoleSet targets = ResolveAccountNames(statement.accounts, session.account());
-  TL_RETURN_IF_ERROR(Authorize(statement.kind, roles, targets, session.account()));
+  const Account actor = session.account();
+  TL_RETURN_IF_ERROR(Authorize(statement.kind, roles, targets, actor));
   TL_RETURN_IF_ERROR(session.table_locks().AdmitDefinitionChange());
   return session.ChangeCatalog([&](const Metadata& metadata,
                                    catalog::CatalogEditor& editor) -> Status {
     for (const AccountName& target : targets) {
       TL_ASSIGN_OR_RETURN(const Account* stored_account, GetAccount(metadata.accounts, target));
+      if (statement.kind != Kind::kGrant) {
+        TL_RETURN_IF_ERROR(metadata.accounts.CheckChangeIsAllowed(actor, target));
+      }
       Account account = *stored_account;
       TL_RETURN_IF_ERROR(ApplyToAccount(statement, roles, metadata.accounts, account));
       editor.PutEntry(MakeAccountKey(target.user, target.host), catalog::SerializeEntry(account));
