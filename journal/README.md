@@ -229,7 +229,9 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: clients
 
 - [Names in account statements were not validated](bugs/fixed/clients/account-statement-names.md)
+- [The host % won over a pattern that starts with a wildcard](bugs/fixed/clients/any-host-precedes-pattern.md)
 - [A column name ran as SQL when a dump was loaded into MySQL](bugs/fixed/clients/column-name-ends-comment.md)
+- [CREATE USER sufficed to take over an administrator](bugs/fixed/clients/create-user-changes-administrator.md)
 - [A partitioned aggregator accepted a dropped account](bugs/fixed/clients/cut-off-aggregator-accepts-login.md)
 - [CREATE USER ... DEFAULT ROLE granted any role](bugs/fixed/clients/default-role-without-grant.md)
 - [After USE, two drivers wrote to the previous database](bugs/fixed/clients/driver-database-tracking.md)
@@ -238,6 +240,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
 - [SET GLOBAL stored the bits of a double](bugs/fixed/clients/global-double-variable.md)
 - [New connections missed a completed SET GLOBAL](bugs/fixed/clients/global-variable-delay.md)
+- [A grant in the database `*` was global](bugs/fixed/clients/grant-in-wildcard-database.md)
+- [IDENTIFIED WITH left the old password valid](bugs/fixed/clients/identified-with-keeps-password.md)
 - [A driver committed half of a transaction after an error of COM_STMT_PREPARE](bugs/fixed/clients/ignored-prepare-error-cuts-transaction.md)
 - [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
 - [A definer that was created after its view needed exactly the view's host](bugs/fixed/clients/later-definer-needed-exact-host.md)
@@ -258,10 +262,12 @@ describes the code at the time of writing, so its names and figures can be out o
 - [REQUIRE NONE was ignored](bugs/fixed/clients/require-ssl-lockout.md)
 - [A value that was read and written back was corrupted](bugs/fixed/clients/result-character-set.md)
 - [The result columns of a view named the view's hidden table](bugs/fixed/clients/result-columns-named-hidden-table.md)
+- [REVOKE left grants in place](bugs/fixed/clients/revoke-keeps-grants.md)
 - [Hints and session settings differed from MySQL](bugs/fixed/clients/session-settings.md)
 - [SHOW CREATE ignored ANSI_QUOTES](bugs/fixed/clients/show-create-ansi-quotes.md)
 - [SET_VAR hints were ignored](bugs/fixed/clients/statement-variable-scope.md)
 - [Accounts of one test module changed the results of another](bugs/fixed/clients/tests-share-accounts.md)
+- [Input over TLS had no backpressure](bugs/fixed/clients/tls-input-has-no-backpressure.md)
 - [A view with an unknown definer ran as the account that loaded it](bugs/fixed/clients/unknown-definer-became-loader.md)
 - [Any account could run `USE mysql`](bugs/fixed/clients/use-mysql-without-privilege.md)
 - [A view kept reading after REVOKE](bugs/fixed/clients/view-after-revoke.md)
