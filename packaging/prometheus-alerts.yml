@@ -1,4 +1,5 @@
-# Example alert rules. Scrape /metrics on every aggregator, under one job for each cluster.
+# Example alert rules. Scrape /metrics on every aggregator, and with a log archive on every leaf,
+# under one job for each cluster.
 groups:
   - name: twinleaf
     rules:
