@@ -173,6 +173,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
 - [The output of mysqlbinlog fails at CREATE DATABASE (open)](bugs/open/mysqlbinlog-replay-fails.md)
 - [Two statements that release 0.4.0 accepted are refused (open)](bugs/open/new-refusals-of-stored-values.md)
+- [A newer dump makes a channel skip the rows of tables that were empty (open)](bugs/open/newer-dump-skips-rows-of-empty-tables.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [DROP, TRUNCATE and RENAME wait for as long as long transactions overlap (open)](bugs/open/overlapping-writers-starve-drop.md)
 - [A point read fails in a large REPEATABLE READ transaction (open)](bugs/open/own-write-read-exceeds-memory.md)
@@ -461,6 +462,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A lagging channel reported no lag](bugs/fixed/replication/channel-lag-stays-zero.md)
 - [A running channel lost its password in a rotation of the cluster's secret](bugs/fixed/replication/channel-loses-password-after-rotation.md)
 - [A channel stalled without the account that started it](bugs/fixed/replication/channel-of-dropped-account.md)
+- [A channel computed other values for STORED columns](bugs/fixed/replication/channel-recomputes-stored-columns.md)
 - [After FORCE, a channel applied transactions a second time](bugs/fixed/replication/channel-repeats-rows-after-force.md)
 - [A channel rounded numbers and dropped trailing spaces](bugs/fixed/replication/channel-rounds-values.md)
 - [A channel ran cascades that its source did not](bugs/fixed/replication/channel-runs-cascades-that-source-lacks.md)
@@ -471,6 +473,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
+- [The check of a dump's position missed two kinds of newer dump](bugs/fixed/replication/dump-check-missed-newer-dumps.md)
 - [The check of a dump's position refused safe dumps](bugs/fixed/replication/dump-check-refused-safe-dumps.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
 - [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)

@@ -11,7 +11,6 @@
 - 1,400 temporary tables with an `ENUM` of 15,000 members: 700 MiB of 256.
 - `RESTORE ... UNTIL` after 800 `TRUNCATE` statements on a wide table: 1,132 MiB of 512.
 - A load or restore of a full-text index with a long primary key: 484 MiB of 256.
-- A channel's transaction of 4,000,000 narrow rows: 1,050 MiB of 512.
 - A reader of the binary log at the update of a row of 50 MB: 730 MiB of 256.
 
 **Cause,** from reading the code. These buffers are limited by counts or guessed factors. In the same order:
@@ -23,7 +22,6 @@
 - `EstimateMemory` counts 1 KiB for each column.
 - `LogSummary` keeps every schema change since the backup.
 - `RunPipeline` and `RunStorer::AddRow` ignore that each word's entry repeats the primary key.
-- `DecodeEvent` reserves eight times the events' size, but each row takes about 250 bytes.
 - `ChangeSource::Poll` does not charge the copies of a row.
 
 **Test.**

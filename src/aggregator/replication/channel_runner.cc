@@ -127,14 +127,14 @@ class ChannelApplier {
   }
 
   binlog::RowApplier::Target MakeRowTarget() {
-    return {
-        .execute = [this](const std::string& text) { return session_.ExecuteWithDocuments(text); },
-        .count_warnings = [this] { return session_.session().evaluation().warnings.count(); },
-        .advance_sequence =
-            [this](const catalog::Table& table, uint32_t position, uint64_t value) {
-              return thread_.server().sequences.AdvancePast(thread_.data_client(),
-                                                            {table, position}, value);
-            }};
+    return {.execute = [this](const std::string& text) { return session_.Execute(text); },
+            .change_rows = std::bind_front(&InternalSession::ExecuteRowChange, &session_),
+            .count_warnings = [this] { return session_.session().evaluation().warnings.count(); },
+            .advance_sequence =
+                [this](const catalog::Table& table, uint32_t position, uint64_t value) {
+                  return thread_.server().sequences.AdvancePast(thread_.data_client(),
+                                                                {table, position}, value);
+                }};
   }
 
   StatusOr<bool> HasRow(const catalog::Table& table, std::string_view condition) {

@@ -7,7 +7,8 @@
 namespace twinleaf::aggregator {
 
 // Checks the value of a SET GLOBAL gtid_purged in `session`. All tables of a source share one
-// position, so this fails with error 3546 if a dump has another position than existing rows.
+// position, so this fails with error 3546 if a dump has another position than existing rows, or
+// than a dump that another session is loading.
 // A dump turns sql_log_bin off first. Other sessions can add any set, to skip transactions.
 Status CheckDumpPosition(const GtidSet& dump_gtids, Session& session);
 

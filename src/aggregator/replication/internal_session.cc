@@ -1,12 +1,20 @@
 #include "aggregator/replication/internal_session.h"
 
+#include <algorithm>
+#include <memory>
+
 #include "aggregator/statements/dispatch.h"
+#include "aggregator/statements/planned_statement.h"
 #include "binlog/source/value_decoding.h"
 #include "sql/lexer.h"
 #include "sql/parser.h"
 
 namespace twinleaf::aggregator {
 namespace {
+
+bool IsStoredColumn(const catalog::Column& column) {
+  return !column.is_hidden && column.generated_kind == catalog::GeneratedKind::kStored;
+}
 
 // Returns `statement` with a parameter marker for each document, which it adds to `documents`.
 std::string ExtractDocuments(std::string_view statement, Row& documents) {
@@ -49,9 +57,29 @@ StatusOr<uint64_t> InternalSession::Execute(std::string_view statement) {
   });
 }
 
-StatusOr<uint64_t> InternalSession::ExecuteWithDocuments(std::string_view statement) {
-  if (statement.find(binlog::kDocumentIntroducer) == std::string_view::npos)
+const catalog::Catalog& InternalSession::MakeColumnsAssignable(TableId id) {
+  const catalog::Catalog& catalog = *session_.metadata().catalog;
+  const catalog::TablePointer table = catalog.FindTable(id);
+  if (table == nullptr || std::ranges::none_of(table->columns, IsStoredColumn)) return catalog;
+  if (!private_catalog_ || private_catalog_->version() != catalog.version()) {
+    private_catalog_.emplace(catalog);
+  }
+  const auto copy = std::make_shared<catalog::Table>(*table);
+  for (catalog::Column& column : copy->columns) {
+    if (!IsStoredColumn(column)) continue;
+    column.generated_kind = catalog::GeneratedKind::kNone;
+    column.default_expression.reset();
+  }
+  private_catalog_->ReplaceTable(copy);
+  return *private_catalog_;
+}
+
+StatusOr<uint64_t> InternalSession::ExecuteRowChange(const catalog::Table& table,
+                                                     std::string_view statement) {
+  if (statement.find(binlog::kDocumentIntroducer) == std::string_view::npos &&
+      std::ranges::none_of(table.columns, IsStoredColumn)) {
     return Execute(statement);
+  }
   Row documents;
   const std::string text = ExtractDocuments(statement, documents);
   return RunStatement([&](ResultWriter& result) -> Status {
@@ -59,7 +87,14 @@ StatusOr<uint64_t> InternalSession::ExecuteWithDocuments(std::string_view statem
     TL_ASSIGN_OR_RETURN(const auto parsed, session_.compiler().Parse(text, {}, [&] {
       return sql::ParseStatement(text, {.allows_parameters = true});
     }));
-    return ExecuteParsed(*parsed, {session_, result, documents});
+    session_.ClearDiagnostics();
+    const Request request{session_, result, documents};
+    return session_.RunWithCurrentMetadata([&]() -> Status {
+      planner::PlanContext context = MakePlanContext(request);
+      context.catalog = &MakeColumnsAssignable(table.id);
+      TL_ASSIGN_OR_RETURN(const PlanPointer plan, session_.compiler().Plan(*parsed, context));
+      return ExecutePlanForClient(*plan, request);
+    });
   });
 }
 

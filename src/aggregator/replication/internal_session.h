@@ -2,6 +2,7 @@
 #define TWINLEAF_AGGREGATOR_REPLICATION_INTERNAL_SESSION_H_
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -17,8 +18,9 @@ class InternalSession {
 
   // Returns the number of affected rows. `statement` must not have a result set.
   StatusOr<uint64_t> Execute(std::string_view statement);
-  // The same for a `statement` that can have literals with binlog::kDocumentIntroducer.
-  StatusOr<uint64_t> ExecuteWithDocuments(std::string_view statement);
+  // The same for a change of `table` by a channel. It can have literals with
+  // binlog::kDocumentIntroducer, and assigns STORED generated columns like ordinary ones.
+  StatusOr<uint64_t> ExecuteRowChange(const catalog::Table& table, std::string_view statement);
   // Returns the result of a scalar `query` as text, which is empty for NULL or without a row.
   StatusOr<std::string> QueryText(std::string_view query);
 
@@ -26,8 +28,11 @@ class InternalSession {
 
  private:
   StatusOr<uint64_t> RunStatement(absl::FunctionRef<Status(ResultWriter&)> execute);
+  // Returns the statement's catalog, in which the table `id` has no STORED generated columns.
+  const catalog::Catalog& MakeColumnsAssignable(TableId id);
 
   Session session_;
+  std::optional<catalog::Catalog> private_catalog_;
 };
 
 }  // namespace twinleaf::aggregator

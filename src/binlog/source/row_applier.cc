@@ -42,12 +42,13 @@ std::string FormatKey(const Table& table, const LiteralRow& row) {
   return text + ')';
 }
 
-// Returns `row` with DEFAULT for its generated columns.
-LiteralRow OmitGeneratedValues(const Table& table, LiteralRow row) {
+// Returns `row` with DEFAULT for its VIRTUAL columns. The value of a STORED one can depend on the
+// settings of the session that wrote it, so it is not computed again.
+LiteralRow OmitVirtualValues(const Table& table, LiteralRow row) {
   size_t index = 0;
   for (const catalog::Column& column : table.columns) {
     if (column.is_hidden || row.empty()) continue;
-    if (column.IsGenerated()) row[index] = "DEFAULT";
+    if (column.IsVirtual()) row[index] = "DEFAULT";
     ++index;
   }
   return row;
@@ -184,7 +185,7 @@ Status RowApplier::AddNetChange(const catalog::TablePointer& table, const Source
                                                         : FormatKey(*table, change.new_row)];
   if (net_change.new_row) return MakeDuplicateRowError(*table);
   net_change.new_row =
-      fmt::format("({})", fmt::join(OmitGeneratedValues(*table, change.new_row), ","));
+      fmt::format("({})", fmt::join(OmitVirtualValues(*table, change.new_row), ","));
   pending_size_ += net_change.new_row->size();
   const std::string_view id_literal = FindIdLiteral(*table, change.new_row);
   uint64_t id = 0;
@@ -214,12 +215,13 @@ Status RowApplier::FlushTable(const TableChanges& changes) {
   TL_RETURN_IF_ERROR(ExecuteInParts(old_keys, [&](const std::string& list, size_t count) -> Status {
     TL_ASSIGN_OR_RETURN(
         const uint64_t deleted_count,
-        target_.execute(fmt::format("DELETE FROM {} WHERE {} IN ({})", QualifyName(table),
-                                    FormatKey(table, {}), list)));
+        target_.change_rows(table, fmt::format("DELETE FROM {} WHERE {} IN ({})",
+                                               QualifyName(table), FormatKey(table, {}), list)));
     return deleted_count == count ? OkStatus() : MakeMissingRowError(table);
   }));
   TL_RETURN_IF_ERROR(ExecuteInParts(new_rows, [&](const std::string& list, size_t /*count*/) {
-    return target_.execute(fmt::format("INSERT INTO {} VALUES {}", QualifyName(table), list))
+    return target_
+        .change_rows(table, fmt::format("INSERT INTO {} VALUES {}", QualifyName(table), list))
         .status();
   }));
   const std::optional<uint32_t> id_position = table.FindAutoIncrementColumn();
@@ -242,11 +244,12 @@ Status RowApplier::ApplyChange(const Table& table, const SourceRowChange& change
   if (change.old_row.empty()) {
     TL_ASSIGN_OR_RETURN(
         const uint64_t inserted_count,
-        target_.execute(fmt::format("INSERT {}INTO {} VALUES ({})", modifier, QualifyName(table),
-                                    fmt::join(OmitGeneratedValues(table, change.new_row), ","))));
+        target_.change_rows(
+            table, fmt::format("INSERT {}INTO {} VALUES ({})", modifier, QualifyName(table),
+                               fmt::join(OmitVirtualValues(table, change.new_row), ","))));
     return inserted_count == 0 ? MakeDuplicateRowError(table) : check_warnings();
   }
-  const LiteralRow new_row = OmitGeneratedValues(table, change.new_row);
+  const LiteralRow new_row = OmitVirtualValues(table, change.new_row);
   std::vector<std::string> assignments;
   for (const catalog::Column& column : table.columns) {
     if (column.is_hidden || change.new_row.empty()) continue;
@@ -258,7 +261,7 @@ Status RowApplier::ApplyChange(const Table& table, const SourceRowChange& change
                                              fmt::join(assignments, ", "));
   TL_ASSIGN_OR_RETURN(
       const uint64_t row_count,
-      target_.execute(head + " WHERE " + FormatRowCondition(table, change.old_row)));
+      target_.change_rows(table, head + " WHERE " + FormatRowCondition(table, change.old_row)));
   return row_count == 0 ? MakeMissingRowError(table) : check_warnings();
 }
 

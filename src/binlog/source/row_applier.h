@@ -20,9 +20,10 @@ namespace twinleaf::binlog {
 class RowApplier {
  public:
   struct Target {
-    // Runs a statement, which can have literals with kDocumentIntroducer. Returns the number of
-    // rows that it has changed.
+    // These run a statement, and return the number of rows that it has changed.
     std::function<StatusOr<uint64_t>(const std::string&)> execute;
+    // The statement can have literals with kDocumentIntroducer, and assigns STORED columns.
+    std::function<StatusOr<uint64_t>(const catalog::Table&, std::string_view)> change_rows;
     // Of the last statement.
     std::function<uint64_t()> count_warnings;
     // Makes the AUTO_INCREMENT column at `position` generate values above `value`.

@@ -139,6 +139,25 @@ def test_large_document_is_applied(source, connection, database, document):
     assert_equal_rows(source, connection, database)
 
 
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_stored_columns_get_the_logged_values(source, connection, database, key):
+    query(
+        source,
+        f"CREATE TABLE t (id INT {key}, created TIMESTAMP, day DATE AS (DATE(created)) STORED,"
+        " share VARCHAR(20) AS (id / 3) STORED, year INT AS (YEAR(day)), KEY (day))",
+    )
+    for setting, statement in [
+        ("time_zone = '+09:00'", "INSERT INTO {} (id, created) VALUES (1, '2020-01-01 2:00')"),
+        ("div_precision_increment = 9", "INSERT INTO {} (id, created) VALUES (2, '2020-01-01')"),
+        ("time_zone = '-09:00'", "UPDATE {} SET created = '2021-12-31 22:00' WHERE id = 2"),
+    ]:
+        run_with_setting(source, setting, statement.format(f"{database}.t"))
+        wait_for_replica(connection, source)
+        assert_equal_rows(source, connection, database)
+    query(connection, "INSERT INTO t (id, created) VALUES (3, '2022-02-02')")
+    assert query(connection, "SELECT id FROM t WHERE day = '2022-02-02'") == [(3,)]
+
+
 def test_null_in_an_auto_increment_column_stops_the_channel(source, connection):
     query(source, "CREATE TABLE t (id INT PRIMARY KEY, position INT AUTO_INCREMENT NULL UNIQUE)")
     run_statements(source, "INSERT INTO t VALUES (1, 5)", "UPDATE t SET position = NULL")

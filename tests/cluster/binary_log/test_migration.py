@@ -25,6 +25,7 @@ from tests.cluster.binary_log.test_mysql_replica import (
 )
 from tests.cluster.harness import HOST, query, run_program, wait_until
 from tests.conftest import FIRST_PORT
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 CLIENT_OPTIONS = ["--no-defaults", f"-h{HOST}", "-uroot"]
 SHARD_TABLES = [
@@ -33,6 +34,7 @@ SHARD_TABLES = [
     " FOREIGN KEY (customer_id) REFERENCES shop.customer (id) ON DELETE CASCADE)",
     "CREATE TABLE shop.audit (customer_id INT, note VARCHAR(9))",
 ]
+UUID = "ffffffff-0000-0000-0000-000000000001"
 CASCADING_KEY = "FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"
 
 
@@ -543,6 +545,43 @@ def test_dumps_of_split_shards_and_of_the_cluster_itself_are_accepted(start_clus
         for gtids in (f"{first}:1-5,{second}:1-2", f"{first}:1-12,{third}:1"):
             with pytest.raises(pymysql.MySQLError, match="3546"):
                 query(connection, "SET GLOBAL gtid_purged = %s", "+" + gtids)
+
+
+def test_dump_of_the_successor_of_a_followed_source_is_refused(source, connection):
+    query(source, "CREATE TABLE t AS SELECT 1 AS id")
+    wait_for_replica(connection, source)
+    query(connection, "SET sql_log_bin = 0")
+    with pytest.raises(pymysql.MySQLError, match=r"3546.*would skip"):
+        query(connection, "SET GLOBAL gtid_purged = %s", f"+{get_position(source)[2]},{UUID}:1")
+
+
+def test_newer_dump_is_refused_while_another_one_is_loading(start_cluster):
+    def set_position(connection, last_number):
+        query(connection, "SET sql_log_bin = 0")
+        query(connection, f"SET GLOBAL gtid_purged = '+{UUID}:1-{last_number}'")
+
+    cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
+    with cluster.connect(0) as first, cluster.connect(1) as second:
+        set_position(first, 16)
+        set_position(second, 16)
+        with pytest.raises(pymysql.MySQLError, match=r"3546.*another connection"):
+            set_position(second, 17)
+        query(first, "DO RELEASE_ALL_LOCKS()")
+        set_position(second, 17)
+
+
+@known_bug("journal/bugs/open/newer-dump-skips-rows-of-empty-tables.md")
+def test_newer_dump_does_not_make_a_channel_skip_rows_of_empty_tables(start_cluster, mysql):
+    with start_cluster(aggregators=1, leaves=2, partitions=2).connect() as connection:
+        for statement in ("DATABASE unfilled", "DATABASE later", "TABLE unfilled.t (id INT)"):
+            query(mysql, f"CREATE {statement}")
+        load_dump(connection.port, dump_database(mysql.port, "unfilled"))
+        query(mysql, "INSERT INTO unfilled.t VALUES (1)")
+        with contextlib.suppress(RuntimeError):
+            load_dump(connection.port, dump_database(mysql.port, "later"))
+        follow_server(connection, mysql, "")
+        wait_for_replica(connection, mysql)
+        assert_known_bug_fixed(query(connection, "SELECT * FROM unfilled.t"), "the row is missing")
 
 
 def test_two_shards_move_in_through_failovers_and_back(start_cluster, mysql):
