@@ -36,6 +36,10 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
            [this] { return GetMetadata()->global_variables.settings().is_server_read_only; },
            [this](const catalog::Table& table) {
              return expiration_control_.RegisterExpiration(table, *GetMetadata()->catalog);
+           },
+           [this](const catalog::Table& table) { return expiration_control_.IsPaused(table); },
+           [this](const catalog::Table& table) {
+             return expiration_control_.HasRemotePause(table);
            }},
           /*runs_jobs=*/index == 0) {
   DecodeMetadata();

@@ -52,6 +52,10 @@ struct Resources {
   // Returns what the expiration of a table's rows uses, as a statement of this thread. Required on
   // a thread that runs jobs.
   std::function<std::unique_ptr<locking::BackgroundUse>(const catalog::Table&)> register_expiration;
+  // Return whether the load of a dump pauses that expiration, by a lock that this thread knows, or
+  // that only other nodes know. The second needs a fiber. Required on a thread that runs jobs.
+  std::function<bool(const catalog::Table&)> is_expiration_paused;
+  std::function<bool(const catalog::Table&)> has_remote_expiration_pause;
   // SchemaService sets it. See AccessStorage().
   io::FiberGroup* storage_fibers = nullptr;
 };

@@ -1,15 +1,14 @@
-# Row expiration can resume before a dump is loaded (open)
+# Row expiration can resume before an interrupted load is complete (open)
 
-**Found by** a review of the pause of row expiration during loads; these cases were not run.
+**Found by** a review of the pause of row expiration during loads.
 
 **Symptom.** Expiration can delete parents before the children that restrict them arrive:
 
-- No connection loads for over 30 s.
-- The loader's aggregator cannot reach the master when the pause begins.
-- The foreign keys are added after all data, the connection that created the tables has closed, and the others change no
-  definition.
+- A load stops for over 30 s within its first 90 s, when each child already has some rows.
+- A load stops for over five hours.
+- A load stops for over 30 s, no parent had expired when it began, and one expires meanwhile.
 
-**Cause,** from reading the code. The pause is inferred from open connections with `foreign_key_checks = 0`, and ends 30 s after
-the last of them.
+**Cause.** No statement marks the end of a load. The [hold](../fixed/schema/expiration-after-paused-load.md) infers it from the rows, and in
+these cases they look like those of a complete load. A pause that the master has missed is also found only at its next slice, a second later.
 
-**Test.** No test shows this bug yet.
+**Test.** `ExpirationHoldTest.AShortLoadThatIsInterruptedWithinAChildKeepsParents` is expected to fail.

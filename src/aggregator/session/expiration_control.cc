@@ -66,6 +66,17 @@ std::unique_ptr<locking::BackgroundUse> ExpirationControl::RegisterExpiration(
   return std::make_unique<locking::BackgroundUse>(&lock_service_->gate(), std::move(accesses));
 }
 
+bool ExpirationControl::IsPaused(const catalog::Table& table) const {
+  return lock_service_->gate().HasLocks() &&
+         IsPaused(MakeExpirationResource(table.database, table.name));
+}
+
+bool ExpirationControl::HasRemotePause(const catalog::Table& table) {
+  ResourceSet resources;
+  resources.Add(MakeExpirationResource(table.database, table.name), Mode::kWrite);
+  return lock_service_->HasRemoteConflict(resources);
+}
+
 std::vector<locking::Resource> ExpirationControl::ListPausesForInsertion(
     const catalog::Catalog& catalog, std::string_view database, const ResourceSet& accesses,
     bool may_add_children) {

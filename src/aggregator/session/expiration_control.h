@@ -52,6 +52,10 @@ class ExpirationControl {
   std::unique_ptr<locking::BackgroundUse> RegisterExpiration(const catalog::Table& table,
                                                              const catalog::Catalog& catalog);
 
+  // See ddl::Resources::is_expiration_paused.
+  bool IsPaused(const catalog::Table& table) const;
+  bool HasRemotePause(const catalog::Table& table);
+
   // Returns the resources to pause before an insertion into `database` with `accesses` that checks
   // no foreign keys. These are the parents among the tables with a TTL whose deletions use a table
   // of `accesses`, or that are in `database` and already paused. `may_add_children` extends the

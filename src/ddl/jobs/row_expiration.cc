@@ -32,14 +32,21 @@ constexpr Duration kMinPassInterval = 5s;
 constexpr int kIdleFactor = 50;
 constexpr Duration kDeletionTime = 1ms;  // What the deletion of a row may take.
 constexpr Duration kMaxPassInterval = 6h;
+constexpr Duration kMaxHeldInterval = 10min;
 constexpr size_t kMaxConcurrentPassCount = 2;
 constexpr uint64_t kMaxScannedRowCount = 64 << 10;
 // A partition that is unavailable or locked for longer waits for the next pass.
-constexpr RetryLimits kPassLimits{.stall_timeout = 15s, .memory_timeout = 15s};
+constexpr RetryLimits kPassLimits{.stall_timeout = 20s, .memory_timeout = 15s};
+// The TablePosition::timeout_shift from which a pass skips a row that alone has exceeded a timeout.
+// The attempts with lower shifts must fit in `kPassLimits`.
+constexpr uint32_t kMaxLockWaitShift = 2;
+constexpr uint32_t kMaxStatementTimeoutShift = 6;
 
 StatusOr<execution::ColumnFilter> MakeExpirationFilter(const catalog::Table& table,
-                                                       uint32_t position,
                                                        expression::EvaluationContext& evaluation) {
+  const std::optional<uint32_t> ttl_position = table.FindTtlColumn();
+  if (!ttl_position) return MakeError(errors::kCorruption, "Table '{}' has no TTL", table.name);
+  const uint32_t position = *ttl_position;
   const catalog::Column& column = table.columns[position];
   execution::ColumnFilter filter{position};
   // NULL and the zero date never expire.
@@ -64,6 +71,12 @@ bool IsRestricted(const Status& status) {
          HasErrorCode(status, errors::kCascadeTooDeep);
 }
 
+bool IsFinalTimeout(const Status& status, uint32_t timeout_shift) {
+  return (HasErrorCode(status, errors::kLockWaitTimeout) && timeout_shift >= kMaxLockWaitShift) ||
+         (HasErrorCode(status, errors::kStatementTimeout) &&
+          timeout_shift >= kMaxStatementTimeoutShift);
+}
+
 // Bisects `keys` to isolate the rows whose cascades fail. Updates `row_error` with the errors of
 // those that no foreign key restricts.
 Status DeleteUnrestrictedRows(std::span<const std::string> keys,
@@ -85,8 +98,6 @@ Status DeleteUnrestrictedRows(std::span<const std::string> keys,
 Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
                   const catalog::TablePointer& table, uint32_t max_row_count,
                   execution::TablePosition& position) {
-  const std::optional<uint32_t> column = table->FindTtlColumn();
-  if (!column) return MakeError(errors::kCorruption, "Table '{}' has no TTL", table->name);
   // A deletion from the first copy of a reference table reaches all copies.
   if (table->is_reference && position.partition != 0) {
     position.AdvanceTo("");
@@ -99,7 +110,7 @@ Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
   if (!now) return MakeError(errors::kRetryable, "No other node has confirmed the wall time yet");
   evaluation.statement_time = *now;
   TL_ASSIGN_OR_RETURN(const execution::ColumnFilter filter,
-                      MakeExpirationFilter(*table, *column, evaluation));
+                      MakeExpirationFilter(*table, evaluation));
   TL_ASSIGN_OR_RETURN(const execution::ScannedKeys scanned,
                       execution::ScanKeys(client, *table,
                                           {position.partition, position.key, filter,
@@ -122,7 +133,9 @@ Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
       return execution::DeleteRowBatch(context, catalog, target, keys, filter, position);
     };
     Status row_error;
-    TL_RETURN_IF_ERROR(DeleteUnrestrictedRows(scanned.keys, delete_rows, row_error));
+    const Status status = DeleteUnrestrictedRows(scanned.keys, delete_rows, row_error);
+    if (!status.ok() && !IsFinalTimeout(status, position.timeout_shift)) return status;
+    row_error.Update(status);
     if (!row_error.ok()) {
       spdlog::warn("The TTL of table {} keeps rows of partition {} whose deletion gets error {}",
                    table->id, position.partition, GetErrorCode(row_error).number);
@@ -132,11 +145,30 @@ Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
   return OkStatus();
 }
 
+StatusOr<bool> HasExpiredRow(access::DataClient& client, const catalog::Table& table,
+                             WallTime time) {
+  expression::EvaluationContext evaluation;
+  evaluation.strict = true;
+  evaluation.statement_time = time;
+  TL_ASSIGN_OR_RETURN(const execution::ColumnFilter filter,
+                      MakeExpirationFilter(table, evaluation));
+  for (execution::TablePosition position; position.partition < client.GetPartitionCount();) {
+    TL_ASSIGN_OR_RETURN(
+        const execution::ScannedKeys scanned,
+        execution::ScanKeys(client, table,
+                            {position.partition, position.key, filter, kMaxScannedRowCount, 1}));
+    if (!scanned.keys.empty()) return true;
+    position.AdvanceTo(scanned.next_key);
+  }
+  return false;
+}
+
 ExpirationScheduler::ExpirationScheduler(const Resources& resources, CatalogStore& store,
                                          jobs::TaskService& tasks)
     : resources_(resources),
       store_(store),
       tasks_(tasks),
+      holds_(resources, store),
       timer_(resources.environment.loop),
       fibers_(resources.environment.loop, kMaxConcurrentPassCount) {
   timer_.StartPeriodic(kSchedulingInterval, [this] { StartDuePasses(); });
@@ -166,11 +198,13 @@ void ExpirationScheduler::StartDuePasses() {
     std::erase_if(due_times_, [&](const auto& entry) {
       return entry.second != MonotonicTime::max() && FindExpiringTable(entry.first) == nullptr;
     });
+    holds_.DeleteObsoleteHolds(catalog);
   }
   for (auto& [id, due_time] : due_times_) {
+    const catalog::TablePointer table = catalog.FindTable(id);
+    if (table != nullptr && resources_.is_expiration_paused(*table)) holds_.RecordPause(*table);
     if (due_time > now) continue;
     // A pass that waited for a lock would delay those of other tables.
-    const catalog::TablePointer table = catalog.FindTable(id);
     if (table != nullptr && resources_.register_expiration(*table)->HasConflictingLock()) continue;
     due_time = MonotonicTime::max();
     fibers_.StartOrQueue([this, table_id = id] { RunPass(table_id); });
@@ -181,6 +215,11 @@ Status ExpirationScheduler::RunSlice(TableId id, Cursor& cursor) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const catalog::TablePointer table = FindExpiringTable(id);
   if (table == nullptr || resources_.is_read_only()) {
+    cursor.set_partition(cursor.end_partition());
+    return OkStatus();
+  }
+  if (resources_.has_remote_expiration_pause(*table)) {
+    holds_.RecordPause(*table);
     cursor.set_partition(cursor.end_partition());
     return OkStatus();
   }
@@ -201,9 +240,22 @@ Status ExpirationScheduler::RunSlice(TableId id, Cursor& cursor) {
       check_cancellation);
 }
 
+bool ExpirationScheduler::IsHeld(TableId id) {
+  const catalog::TablePointer table = FindExpiringTable(id);
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  return table != nullptr && snapshot.ok() &&
+         holds_.CheckHold(table, *(*snapshot)->catalog).value_or(true);
+}
+
 void ExpirationScheduler::RunPass(TableId id) {
   const io::Clock& clock = *resources_.environment.clock;
   const MonotonicTime start_time = clock.GetMonotonicTime();
+  if (IsHeld(id)) {
+    const MonotonicTime now = clock.GetMonotonicTime();
+    due_times_[id] =
+        now + std::clamp(kIdleFactor * (now - start_time), kMinPassInterval, kMaxHeldInterval);
+    return;
+  }
   Duration scan_time{};  // The sum over all cursors.
   const auto run_slice = [&](Cursor& cursor) {
     const MonotonicTime slice_time = clock.GetMonotonicTime();

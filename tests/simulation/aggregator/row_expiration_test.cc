@@ -94,6 +94,50 @@ TEST_F(RowExpirationTest, ACascadeWithinTheTableDeletesEachRowOnce) {
   EXPECT_EQ(ListIds("tree FORCE INDEX (parent) WHERE parent IS NULL"), "20");
 }
 
+TEST_F(RowExpirationTest, ACascadeFindsARowThatAnotherActionHasMoved) {
+  Execute("CREATE UNSHARDED TABLE users (id INT PRIMARY KEY, time DATE)");
+  Execute(
+      "CREATE TABLE messages (sender INT REFERENCES users (id) ON DELETE SET NULL, recipient INT "
+      "NOT NULL REFERENCES users (id) ON DELETE CASCADE, SHARD KEY (sender))");
+  for (int id = 0; id < 20; ++id)
+    Execute(fmt::format("INSERT INTO users VALUES ({}, '2001-01-01')", id));
+  Execute("INSERT INTO messages SELECT id - 1, id FROM users WHERE id > 0");
+  Execute("ALTER TABLE users TTL = time + INTERVAL 1 DAY");
+  WaitForPass();
+  EXPECT_EQ(Query("SELECT (SELECT COUNT(*) FROM users), (SELECT COUNT(*) FROM messages)"), "0,0");
+}
+
+TEST_F(RowExpirationTest, AChildThatIsCreatedDuringAPassGetsNoOrphans) {
+  constexpr int kRowCount = 20000;
+  Execute("CREATE TABLE parents (id INT PRIMARY KEY, time DATE)");
+  std::string insertion = "INSERT INTO parents VALUES (0, '2001-01-01')";
+  for (int id = 1; id < kRowCount; ++id) insertion += fmt::format(", ({}, '2001-01-01')", id);
+  Execute(insertion);
+  Execute("ALTER TABLE parents TTL = time + INTERVAL 1 DAY");
+  while (Query("SELECT id FROM parents WHERE id = 0") == "0") cluster_->RunFor(1ms);
+  Execute("CREATE TABLE children (id INT PRIMARY KEY REFERENCES parents (id))");
+  Execute("INSERT INTO children SELECT id FROM parents ORDER BY id DESC LIMIT 8");
+  ASSERT_EQ(Query("SELECT COUNT(*) FROM children"), "8");
+  cluster_->RunFor(1min);
+  EXPECT_EQ(ListIds("parents"), ListIds("children"));
+}
+
+TEST_F(RowExpirationTest, ARowWhoseCascadeTimesOutDoesNotStopItsPartition) {
+  Execute("CREATE UNSHARDED TABLE parents (id INT PRIMARY KEY, time DATE)");
+  Execute("CREATE TABLE children (id INT REFERENCES parents (id) ON DELETE CASCADE, total INT)");
+  Execute("INSERT INTO parents VALUES (1, '2001-01-01'), (2, '2001-01-01'), (3, '2001-01-01')");
+  Execute("INSERT INTO children VALUES (1, 0)");
+  const auto writer = Connect(0);
+  Execute("ALTER TABLE parents TTL = time + INTERVAL 1 DAY");
+  ASSERT_EQ(writer->Query("BEGIN"), "OK");
+  ASSERT_EQ(writer->Query("UPDATE children SET total = 5"), "OK 1");
+  WaitForPass();
+  EXPECT_EQ(ListIds("parents"), "1");
+  ASSERT_EQ(writer->Query("COMMIT"), "OK");
+  cluster_->RunFor(30s);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM parents"), "0");
+}
+
 TEST_F(RowExpirationTest, LockedRowsAndTablesAreKept) {
   Execute("CREATE TABLE events (id INT PRIMARY KEY, time DATETIME)");
   Execute("INSERT INTO events VALUES (1, '1999-01-01'), (2, '1999-01-01')");

@@ -1,0 +1,153 @@
+#include "ddl/jobs/expiration_holds.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/errors.h"
+#include "ddl/jobs/row_expiration.h"
+#include "ddl/parallel.h"
+#include "execution/maintenance/schema_change.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kKeyPrefix = "expiration_hold/";
+constexpr Duration kHoldLifetime = 6h;
+// A load whose pauses span this time is resumed after a failure, not repeated. Its children can
+// then be incomplete although each has rows.
+constexpr Duration kLongLoadDuration = 2min;
+constexpr Duration kRenewalInterval = 1h;
+
+// The wall times at which the master has recorded a pause.
+struct Hold {
+  bool IsLongLoad() const { return last_time != first_time; }
+
+  WallTime first_time;
+  WallTime last_time;
+};
+
+std::string MakeKey(TableId id) { return fmt::format("{}{}", kKeyPrefix, id); }
+
+std::string EncodeHold(const Hold& hold) {
+  return fmt::format("{} {}", hold.first_time.time_since_epoch() / 1s,
+                     hold.last_time.time_since_epoch() / 1s);
+}
+
+std::optional<Hold> FindHold(const topology::ClusterMap& map, TableId id) {
+  const auto& entries = map.state().catalog().entries();
+  const auto entry = entries.find(MakeKey(id));
+  if (entry == entries.end()) return std::nullopt;
+  const std::pair<std::string, std::string> fields = absl::StrSplit(entry->second, ' ');
+  int64_t first_seconds = 0;
+  int64_t last_seconds = 0;
+  if (!absl::SimpleAtoi(fields.first, &first_seconds) ||
+      !absl::SimpleAtoi(fields.second, &last_seconds)) {
+    return std::nullopt;
+  }
+  return Hold{WallTime(first_seconds * 1s), WallTime(last_seconds * 1s)};
+}
+
+// Returns whether `table` has children, and each of them has rows.
+StatusOr<bool> HasLoadedChildren(const catalog::Table& table, const catalog::Catalog& catalog,
+                                 access::DataClient& client) {
+  const auto keys = catalog.GetReferencingKeys(table);
+  for (const auto& [child, key] : keys) {
+    TL_ASSIGN_OR_RETURN(const bool has_rows, execution::HasRows(client, child));
+    if (!has_rows) return false;
+  }
+  return !keys.empty();
+}
+
+}  // namespace
+
+ExpirationHolds::ExpirationHolds(const Resources& resources, CatalogStore& store)
+    : resources_(resources), store_(store), fibers_(resources.environment.loop) {}
+
+void ExpirationHolds::RecordPause(const catalog::Table& table) {
+  const std::optional<WallTime> now = resources_.control_client->GetConfirmedWallTime();
+  const std::optional<Hold> hold = FindHold(*resources_.control_client->GetMap(), table.id);
+  if (!now || (hold && *now - hold->last_time <
+                           (hold->IsLongLoad() ? kRenewalInterval : kLongLoadDuration))) {
+    return;
+  }
+  QueueChange(MakeKey(table.id), EncodeHold({hold ? hold->first_time : *now, *now}));
+}
+
+void ExpirationHolds::DeleteObsoleteHolds(const catalog::Catalog& catalog) {
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  for (const auto& [key, value] : map->state().catalog().entries()) {
+    TableId id = 0;
+    if (!key.starts_with(kKeyPrefix) || !absl::SimpleAtoi(key.substr(kKeyPrefix.size()), &id))
+      continue;
+    const catalog::TablePointer table = catalog.FindTable(id);
+    if (table == nullptr || !table->FindTtlColumn()) QueueChange(key, std::nullopt);
+  }
+}
+
+StatusOr<bool> ExpirationHolds::CheckHold(const catalog::TablePointer& table,
+                                          const catalog::Catalog& catalog) {
+  if (pending_changes_.contains(MakeKey(table->id))) return true;
+  const std::optional<Hold> hold = FindHold(*resources_.control_client->GetMap(), table->id);
+  if (!hold) return false;
+  const std::optional<WallTime> now = resources_.control_client->GetConfirmedWallTime();
+  if (!now || resources_.has_remote_expiration_pause(*table)) {
+    RecordPause(*table);
+    return true;
+  }
+  access::DataClient& client = *resources_.data_client;
+  bool has_ended = *now - hold->last_time >= kHoldLifetime;
+  if (!has_ended && !hold->IsLongLoad()) {
+    TL_ASSIGN_OR_RETURN(has_ended, HasLoadedChildren(*table, catalog, client));
+  }
+  if (has_ended) {
+    QueueChange(MakeKey(table->id), std::nullopt);
+    return false;
+  }
+  // The source has kept such a row, probably for a child. An application inserts none.
+  return HasExpiredRow(client, *table, hold->first_time);
+}
+
+void ExpirationHolds::QueueChange(const std::string& key, std::optional<std::string> value) {
+  pending_changes_[key] = std::move(value);
+  if (fibers_.size() == 0) fibers_.Start([this] { SubmitChanges(); });
+}
+
+void ExpirationHolds::SubmitChanges() {
+  while (!pending_changes_.empty() && store_.IsMaster()) {
+    const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+    if (!snapshot.ok()) break;
+    catalog::CatalogEditor editor(*(*snapshot)->catalog);
+    const auto changes = pending_changes_;
+    for (const auto& [key, value] : changes) {
+      if (value) {
+        editor.PutEntry(key, *value);
+      } else {
+        editor.DeleteEntry(key);
+      }
+    }
+    const Status status = store_.Submit(editor);
+    if (HasErrorCode(status, errors::kVersionConflict) || IsTransient(status)) {
+      io::SleepFiber(kRetryDelay);
+      continue;
+    }
+    if (!status.ok()) {
+      spdlog::warn("Cannot store the holds of row expiration: {:?}", GetMessage(status));
+      break;
+    }
+    for (const auto& [key, value] : changes) {
+      if (pending_changes_[key] == value) pending_changes_.erase(key);
+    }
+  }
+  pending_changes_.clear();
+}
+
+}  // namespace twinleaf::ddl

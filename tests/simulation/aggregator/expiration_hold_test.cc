@@ -1,0 +1,116 @@
+// Row expiration keeps the parents of a dump whose load has stopped and may be continued.
+
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+
+#include "tests/simulation/aggregator/cluster_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedNode;
+
+// Covers the pause of the expiration after a load, and the next pass.
+constexpr Duration kResumptionTime = 40s;
+constexpr std::string_view kCreateCarts =
+    "CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME) TTL = time + INTERVAL 1 DAY";
+constexpr std::string_view kCreateOrders = "CREATE TABLE orders (cart INT REFERENCES carts (id))";
+// These rows had expired before any load began.
+constexpr std::string_view kInsertOldCarts =
+    "INSERT INTO carts VALUES (1, '2001-01-01'), (2, '2001-01-01'), (3, '2001-01-01')";
+
+class ExpirationHoldTest : public ClusterFixture {
+ protected:
+  void SetUp() override { StartSqlCluster({}); }
+
+  std::string CountCartsAfter(Duration duration) {
+    cluster_->RunFor(duration);
+    return Connect(0)->Query("SELECT COUNT(*) FROM carts");
+  }
+
+  // Runs `statements` without foreign key checks, on a connection of their own.
+  void LoadFile(int aggregator_index, std::initializer_list<std::string_view> statements) {
+    const std::unique_ptr<TestClient> loader = Connect(aggregator_index);
+    EXPECT_EQ(loader->Query("SET foreign_key_checks = 0"), "OK");
+    for (const std::string_view statement : statements) {
+      EXPECT_THAT(loader->Query(statement), ::testing::StartsWith("OK"));
+    }
+  }
+
+  bool HasHold() {
+    return std::ranges::any_of(GetState().catalog().entries(), [](const auto& entry) {
+      return entry.first.starts_with("expiration_hold/");
+    });
+  }
+};
+
+TEST_F(ExpirationHoldTest, AnInterruptedLoadKeepsParentsAcrossAFailover) {
+  Execute(kCreateCarts);
+  Execute(kCreateOrders);
+  LoadFile(0, {kInsertOldCarts});
+  cluster_->RunFor(3s);
+  SimulatedNode& master = cluster_->GetMaster();
+  master.Kill();
+  cluster_->RunFor(10s);
+  cluster_->StartNode(master);
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
+  LoadFile(1, {"INSERT INTO orders VALUES (1), (2)"});
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "2");
+  EXPECT_FALSE(HasHold());
+}
+
+TEST_F(ExpirationHoldTest, ALoadThatAddsItsForeignKeysLastKeepsParents) {
+  LoadFile(0, {kCreateCarts, "CREATE TABLE orders (cart INT)"});
+  cluster_->RunFor(kResumptionTime);
+  LoadFile(1, {kInsertOldCarts});
+  LoadFile(2, {"INSERT INTO orders VALUES (1), (2)"});
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
+  Execute("ALTER TABLE orders ADD FOREIGN KEY (cart) REFERENCES carts (id)");
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "2");
+}
+
+TEST_F(ExpirationHoldTest, ALongLoadKeepsParentsForHoursAlthoughEachChildHasRows) {
+  Execute("SET foreign_key_checks = 0");
+  for (const std::string_view statement : {kCreateCarts, kCreateOrders, kInsertOldCarts})
+    Execute(statement);
+  Execute("INSERT INTO orders VALUES (1)");
+  cluster_->RunFor(2min);
+  client_.reset();
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
+  for (SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(6h);
+  EXPECT_EQ(CountCartsAfter(15s), "1");
+}
+
+// An expected failure: journal/bugs/open/expiration-during-interrupted-load.md.
+TEST_F(ExpirationHoldTest, AShortLoadThatIsInterruptedWithinAChildKeepsParents) {
+  LoadFile(0, {kCreateCarts, kCreateOrders, kInsertOldCarts, "INSERT INTO orders VALUES (1)"});
+  const std::string cart_count = CountCartsAfter(kResumptionTime);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cart_count, "3"), "\"1\"");
+}
+
+TEST_F(ExpirationHoldTest, ALoadKeepsParentsIfItsAggregatorCannotReachTheMaster) {
+  Execute(kCreateCarts);
+  Execute(kCreateOrders);
+  const std::string loader_name = cluster_->GetAggregator(2).name();
+  cluster_->fabric().SetBlocked(loader_name, cluster_->GetMaster().name(), true);
+  cluster_->fabric().SetBlocked(cluster_->GetMaster().name(), loader_name, true);
+  Execute("SET foreign_key_checks = 0");
+  Execute(kInsertOldCarts);
+  Execute("INSERT INTO orders VALUES (1)");
+  EXPECT_EQ(CountCartsAfter(15s), "3");
+}
+
+TEST_F(ExpirationHoldTest, NewRowsExpireInATableThatWasCreatedWithoutChecks) {
+  LoadFile(0, {kCreateCarts});
+  Execute("INSERT INTO carts VALUES (1, NOW() - INTERVAL 1 DAY + INTERVAL 5 SECOND)");
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "0");
+  ASSERT_TRUE(HasHold());
+  Execute("DROP TABLE carts");
+  cluster_->RunFor(3s);
+  EXPECT_FALSE(HasHold());
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
