@@ -361,6 +361,7 @@ std::string EncodeTable(const Table& table) {
   output.set_name(table.name);
   output.set_is_reference(table.is_reference);
   output.set_is_temporary(table.is_temporary);
+  output.set_has_current_generated_values(table.has_current_generated_values);
   for (const Column& column : table.columns) EncodeColumn(column, *output.add_columns());
   output.set_next_column_id(table.next_column_id);
   output.mutable_shard_key()->Assign(table.shard_key.begin(), table.shard_key.end());
@@ -407,6 +408,7 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   table->name = input.name();
   table->is_reference = input.is_reference();
   table->is_temporary = input.is_temporary();
+  table->has_current_generated_values = input.has_current_generated_values();
   for (const stored::Column& column : input.columns()) {
     TL_ASSIGN_OR_RETURN(table->columns.emplace_back(), DecodeColumn(column));
   }

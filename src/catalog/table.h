@@ -275,6 +275,8 @@ struct Table {
   std::optional<ChangeSettings> change_settings;
   // Only one session sees the table.
   bool is_temporary = false;
+  // No release before 0.4.1 has stored its generated values. See ddl/migrations/generated_values.h.
+  bool has_current_generated_values = false;
 };
 
 using TablePointer = std::shared_ptr<const Table>;

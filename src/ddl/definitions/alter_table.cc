@@ -69,6 +69,22 @@ bool IsVisibleToExpressions(const DataType& old_type, const DataType& new_type) 
          (new_type.IsBinaryString() && old_type.id != new_type.id);
 }
 
+// Returns the condition that the column `name` has the value that the generated `column` stores.
+std::string FormatGenerationCondition(const std::string& name, const Column& column) {
+  const DataType& type = column.type;
+  const std::string stored = sql::QuoteIdentifier(name);
+  const std::string& value = *column.default_expression;
+  if (type.IsString() && !type.HasMembers() && !type.IsBinaryString()) {
+    // The column's collation could take different texts for equal.
+    return fmt::format(
+        "cast(convert({} using utf8mb4) as binary) <=> cast(convert({} using utf8mb4) as binary)",
+        stored, value);
+  }
+  return type.IsInteger() || type.id == TypeId::kDecimal
+             ? fmt::format("{} <=> cast({} as decimal(65, {}))", stored, value, int{type.scale})
+             : fmt::format("{} <=> {}", stored, value);
+}
+
 bool HaveSameKey(const Table& left, const Index& left_index, const Table& right,
                  const Index& right_index) {
   return std::ranges::equal(left_index.columns, right_index.columns,
@@ -98,6 +114,11 @@ class Alteration {
     collation = GetCurrentVersion(collation);
   }
 
+  void RecomputeGeneratedColumns(const std::vector<uint32_t>& positions) {
+    for (const uint32_t position : positions) recomputed_ids_.insert(table_.columns[position].id);
+    table_.has_current_generated_values = true;
+  }
+
   Status Plan() {
     if (statement_.actions.size() > kMaxClauseCount) {
       return MakeError(errors::kInvalidArgument, "ALTER TABLE has more than {} clauses",
@@ -124,6 +145,8 @@ class Alteration {
     ReleaseLookupIndexes(old_, table_);
     TL_RETURN_IF_ERROR(AddNewConstraints());
     TL_RETURN_IF_ERROR(PlanColumnData());
+    if (!HasGeneratedColumn(old_))
+      MarkGeneratedValuesCurrent(builder_.session().active_version, table_);
     if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
     if (moves_rows_) ReplaceIndexes();
     NormalizeIndexes(table_);
@@ -588,18 +611,24 @@ class Alteration {
         const std::optional<uint32_t> old_input = old_.FindColumnById(table_.columns[input].id);
         return old_input && old_input == old_.FindColumn(table_.columns[input].name);
       };
-      if (old_column.IsGenerated() && column.default_expression == old_column.default_expression &&
+      const bool has_same_values = old_column.IsGenerated() &&
+                                   column.default_expression == old_column.default_expression &&
+                                   !recomputed_ids_.contains(column.id);
+      const bool identifies_rows = IdentifiesRows(old_, *old_position, old_graph_);
+      Status refusal = MakeUnsupportedError(
+          "changing the values of a generated column in a primary, shard or foreign key");
+      if ((has_same_values || identifies_rows) &&
           column.type.WithNullable(true) == old_column.type.WithNullable(true) &&
           std::ranges::all_of(graph.GetColumns({ElementKind::kColumn, position}), is_kept) &&
           CanChangeInPlace(old_column.name, old_column.type, column.type, transition_.conditions)) {
+        if (!has_same_values) {
+          transition_.conditions.push_back({fmt::format("value of {} ", old_column.name),
+                                            FormatGenerationCondition(old_column.name, column),
+                                            refusal});
+        }
         return OkStatus();
       }
-      if (IsKeyColumn(old_, *old_position) ||
-          old_graph_.HasDependent(*old_position, ElementKind::kForeignKey) ||
-          old_graph_.HasDependent(*old_position, ElementKind::kReferencingKey)) {
-        return MakeUnsupportedError(
-            "changing the values of a generated column in a primary, shard or foreign key");
-      }
+      if (identifies_rows) return refusal;
       column.id = table_.next_column_id++;
       column.initial_value.clear();
       transition_.converted_columns[column.id] = old_column.id;
@@ -711,6 +740,8 @@ class Alteration {
   Table& table_;
   // The columns whose defaults the statement has written, with the new names.
   std::set<catalog::ColumnId> new_default_ids_;
+  // The generated columns that get new values although their definitions are unchanged.
+  std::set<catalog::ColumnId> recomputed_ids_;
   std::string dropped_index_name_;
   // The rows get other keys or partitions, so all indexes are built again.
   bool moves_rows_ = false;
@@ -751,6 +782,14 @@ Status PlanCurrentWeights(const catalog::TablePointer& table,
   const sql::AlterTable statement;
   Alteration alteration(statement, table, std::nullopt, builder);
   for (const uint32_t position : positions) alteration.UseCurrentWeights(position);
+  return alteration.Plan();
+}
+
+Status PlanCurrentGeneratedValues(const catalog::TablePointer& table,
+                                  const std::vector<uint32_t>& positions, ChangeBuilder& builder) {
+  const sql::AlterTable statement;
+  Alteration alteration(statement, table, std::nullopt, builder);
+  alteration.RecomputeGeneratedColumns(positions);
   return alteration.Plan();
 }
 

@@ -165,6 +165,20 @@ Status UpdateIndexExpressionTypes(Table& table) {
   return OkStatus();
 }
 
+bool HasGeneratedColumn(const Table& table) {
+  return std::ranges::any_of(table.columns, &Column::IsGenerated);
+}
+
+void MarkGeneratedValuesCurrent(ClusterVersion active_version, Table& table) {
+  table.has_current_generated_values =
+      active_version >= cluster_version::kSafetyFixes && HasGeneratedColumn(table);
+}
+
+bool IdentifiesRows(const Table& table, uint32_t position, const DependencyGraph& graph) {
+  return IsKeyColumn(table, position) || graph.HasDependent(position, Kind::kForeignKey) ||
+         graph.HasDependent(position, Kind::kReferencingKey);
+}
+
 Status ValidateGeneratedColumn(const Table& table, uint32_t position,
                                const DependencyGraph& graph) {
   const Column& column = table.columns[position];

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "base/cluster_version.h"
 #include "base/status.h"
 #include "catalog/table.h"
 #include "ddl/definitions/dependency_graph.h"
@@ -22,6 +23,14 @@ StatusOr<uint32_t> AddIndexExpression(const sql::Expression& expression,
 void RemoveUnusedIndexExpressions(catalog::Table& table);
 // Derives their types again from those of their inputs.
 Status UpdateIndexExpressionTypes(catalog::Table& table);
+
+bool HasGeneratedColumn(const catalog::Table& table);
+// Call it if nodes with `active_version` compute all generated values of `table`.
+void MarkGeneratedValuesCurrent(ClusterVersion active_version, catalog::Table& table);
+
+// Returns whether the column at `position` is in a primary, shard or foreign key, so that no schema
+// job can generate other values for it. `graph` has the keys that reference `table`.
+bool IdentifiesRows(const catalog::Table& table, uint32_t position, const DependencyGraph& graph);
 
 // Returns the first problem of the generated column at `position`.
 Status ValidateGeneratedColumn(const catalog::Table& table, uint32_t position,

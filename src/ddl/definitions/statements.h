@@ -47,6 +47,9 @@ Status PlanChangeWithNumbering(const sql::AlterTable& statement, uint64_t highes
 // Replaces the legacy collations of the columns at `positions`. The job has locked `table`.
 Status PlanCurrentWeights(const catalog::TablePointer& table,
                           const std::vector<uint32_t>& positions, ChangeBuilder& builder);
+// The same for a job that computes the generated columns at `positions` again.
+Status PlanCurrentGeneratedValues(const catalog::TablePointer& table,
+                                  const std::vector<uint32_t>& positions, ChangeBuilder& builder);
 
 }  // namespace twinleaf::ddl
 

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/generated_columns.h"
 #include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/materialized_views.h"
 #include "ddl/definitions/statements.h"
@@ -67,6 +68,7 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
     RequestLookupIndex(key, builder.catalog(), table);
   }
   AddLookupIndexes(nullptr, table, builder);
+  MarkGeneratedValuesCurrent(builder.session().active_version, table);
   return table;
 }
 
@@ -84,6 +86,7 @@ StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableNam
   table.auto_increment_start = 1;
   SetTableName(name, table);
   ReplaceStorage(table, builder);
+  MarkGeneratedValuesCurrent(builder.session().active_version, table);
   return table;
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <set>
 #include <string>
 #include <utility>
@@ -10,6 +11,7 @@
 #include "base/errors.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
+#include "ddl/migrations/generated_values.h"
 #include "ddl/migrations/prefix_indexes.h"
 #include "ddl/parallel.h"
 #include "io/await_callback.h"
@@ -19,7 +21,12 @@ namespace twinleaf::ddl {
 namespace {
 
 constexpr std::string_view kOperation = "UPGRADE COLLATION";
+constexpr std::string_view kGeneratedValuesOperation = "UPGRADE GENERATED VALUES";
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
+
+bool IsUpgrade(const Job& job) {
+  return job.operation() == kOperation || job.operation() == kGeneratedValuesOperation;
+}
 
 // The catalog has this entry once the job of the column has been rolled back.
 std::string MakeFailureKey(const catalog::Table& table, uint32_t position) {
@@ -27,6 +34,8 @@ std::string MakeFailureKey(const catalog::Table& table, uint32_t position) {
 }
 
 std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
+  if (upgrade.computes_generated_values)
+    return {fmt::format("failed_upgrade/{}/generated_values", upgrade.table->id)};
   if (upgrade.positions.empty())
     return {fmt::format("failed_upgrade/{}/indexes", upgrade.table->id)};
   std::vector<std::string> keys;
@@ -114,15 +123,34 @@ std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& cata
   return upgrades;
 }
 
+std::vector<CollationUpgrade> ListGeneratedValueUpgrades(const catalog::Catalog& catalog,
+                                                         const topology::CatalogState& state) {
+  std::vector<CollationUpgrade> upgrades;
+  for (const auto& [id, table] : catalog.tables()) {
+    CollationUpgrade upgrade{.table = table,
+                             .positions = ListLegacyGeneratedColumns(*table, catalog),
+                             .rewrites_rows = true,
+                             .computes_generated_values = true};
+    if (!upgrade.positions.empty() && table->CheckUniqueKeys().ok() &&
+        !state.entries().contains(ListFailureKeys(upgrade)[0])) {
+      upgrades.push_back(std::move(upgrade));
+    }
+  }
+  return upgrades;
+}
+
 Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder) {
   const catalog::Table& table = *upgrade.table;
   TL_RETURN_IF_ERROR(builder.LockTable(table));
-  builder.DescribeJob(kOperation, {table.database, table.name});
+  builder.DescribeJob(upgrade.computes_generated_values ? kGeneratedValuesOperation : kOperation,
+                      {table.database, table.name});
   Job& job = builder.job();
   job.set_table_id(table.id);
+  const auto plan_columns =
+      upgrade.computes_generated_values ? PlanCurrentGeneratedValues : PlanCurrentWeights;
   TL_RETURN_IF_ERROR(upgrade.positions.empty()
                          ? PlanPrefixIndexRebuild(upgrade.table, builder)
-                         : PlanCurrentWeights(upgrade.table, upgrade.positions, builder));
+                         : plan_columns(upgrade.table, upgrade.positions, builder));
   for (Step& step : *job.mutable_rollback_steps()) {
     for (const std::string& key : ListFailureKeys(upgrade)) (*step.mutable_puts())[key] = "1";
   }
@@ -152,19 +180,25 @@ CollationUpgrader::CollationUpgrader(const Resources& resources, CatalogStore& s
 std::vector<CollationUpgrade> CollationUpgrader::ListDueUpgrades() {
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   const topology::CatalogState& state = map->state().catalog();
+  const std::pair<uint64_t, ClusterVersion> versions(state.version(),
+                                                     map->state().cluster_version());
   if (map->state().master_id() != resources_.control_client->GetNodeId() ||
-      settled_version_ == state.version()) {
+      settled_versions_ == versions) {
     return {};
   }
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
   const auto is_running_upgrade = [](const auto& entry) {
-    return !HasEnded(entry.second) && entry.second.operation() == kOperation;
+    return !HasEnded(entry.second) && IsUpgrade(entry.second);
   };
   if (!snapshot.ok() || std::ranges::any_of((*snapshot)->jobs, is_running_upgrade)) return {};
   std::vector<CollationUpgrade> upgrades = ListCollationUpgrades(
       *(*snapshot)->catalog, state, key_checker_.ListCollidingScopes(*(*snapshot)->catalog));
+  if (versions.second >= cluster_version::kSafetyFixes) {
+    std::ranges::move(ListGeneratedValueUpgrades(*(*snapshot)->catalog, state),
+                      std::back_inserter(upgrades));
+  }
   if (upgrades.empty()) {
-    settled_version_ = state.version();
+    settled_versions_ = versions;
   } else if (!AreAllCopiesAvailable(*map)) {
     upgrades.clear();
   }
@@ -177,8 +211,7 @@ uint64_t CollationUpgrader::FindJobToPostpone() {
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
   if (!snapshot.ok()) return 0;
   for (const auto& [id, job] : (*snapshot)->jobs) {
-    if (job.operation() == kOperation && IsReversible(job) && !AreAllCopiesAvailable(*map))
-      return id;
+    if (IsUpgrade(job) && IsReversible(job) && !AreAllCopiesAvailable(*map)) return id;
   }
   return 0;
 }
@@ -205,7 +238,8 @@ void CollationUpgrader::HandleMapChange() {
       const uint64_t job_id = FindJobToPostpone();
       const Status status = job_id != 0 ? PostponeJob(job_id) : StartNextJob();
       if (delay == kMaxRetryDelay && !status.ok() && std::exchange(logged_status, status) != status)
-        spdlog::warn("The upgrade of legacy collations waits: {:?}", GetMessage(status));
+        spdlog::warn("The upgrade of legacy collations or generated values waits: {:?}",
+                     GetMessage(status));
       store_.WaitForChange(version, delay);
     }
     is_running_ = false;
@@ -242,8 +276,10 @@ Status CollationUpgrader::StartNextJob() {
       TL_RETURN_IF_ERROR(
           JobEditor(*snapshot, builder.editor(), now).StartJob(builder.job()).status());
     } else {
-      spdlog::warn("Table {:?} keeps legacy collations: {:?}",
-                   upgrade.table->database + "." + upgrade.table->name, GetMessage(status));
+      spdlog::warn("Table {:?} keeps legacy {}: {:?}",
+                   upgrade.table->database + "." + upgrade.table->name,
+                   upgrade.computes_generated_values ? "generated values" : "collations",
+                   GetMessage(status));
       for (const std::string& key : ListFailureKeys(upgrade)) builder.editor().PutEntry(key, "1");
     }
     return store_.Submit(builder.editor());

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -14,7 +15,8 @@
 #include "io/fiber.h"
 
 // Gives the columns with a legacy collation the weights of MySQL, by ordinary schema jobs. See
-// journal/bugs/fixed/sql/legacy-collation-weights.md.
+// journal/bugs/fixed/sql/legacy-collation-weights.md. The same scheduler runs the jobs that compute
+// the generated values of earlier releases again.
 namespace twinleaf::ddl {
 
 // The columns of one job: all that need no work on rows, all of the table's keys, or one other.
@@ -23,6 +25,7 @@ struct CollationUpgrade {
   catalog::TablePointer table;
   std::vector<uint32_t> positions;
   bool rewrites_rows = false;
+  bool computes_generated_values = false;  // Those at `positions`. No collation changes.
 };
 
 // Omits the columns in `colliding_scopes`, those with members that would be equal, those that must
@@ -31,6 +34,9 @@ struct CollationUpgrade {
 std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& catalog,
                                                     const topology::CatalogState& state,
                                                     const CollationScopes& colliding_scopes = {});
+// Needs cluster_version::kSafetyFixes. Omits the tables whose job was rolled back.
+std::vector<CollationUpgrade> ListGeneratedValueUpgrades(const catalog::Catalog& catalog,
+                                                         const topology::CatalogState& state);
 Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder);
 
 // Returns whether each leaf with a copy has reported that twice the size of its data is free.
@@ -54,8 +60,8 @@ class CollationUpgrader {
 
   const Resources& resources_;
   CatalogStore& store_;
-  // The newest catalog version that is known to need no job.
-  std::optional<uint64_t> settled_version_;
+  // The newest versions of the catalog and of the cluster that are known to need no job.
+  std::optional<std::pair<uint64_t, ClusterVersion>> settled_versions_;
   LegacyKeyChecker key_checker_;
   bool is_running_ = false;
   WeakPointerFactory<CollationUpgrader> weak_factory_{this};

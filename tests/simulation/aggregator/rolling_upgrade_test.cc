@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "catalog/catalog.h"
 #include "tests/simulation/aggregator/cluster_fixture.h"
 #include "tests/simulation/harness/randomized_run.h"
 
@@ -104,6 +105,41 @@ TEST_F(UnfinalizedClusterTest, ATruncationDuringTheLossOfAPairLeavesOtherPartiti
   ASSERT_EQ(cluster_->GetLeaf(0).Start(), OkStatus());
   EXPECT_EQ(administrator->ReadAnswer(), "OK");
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "0");
+}
+
+TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedValuesAgainExceptLocalTimes) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute(
+      "CREATE TABLE t (id INT PRIMARY KEY, a INT, time TIMESTAMP, wrong INT AS (a + 1), derived "
+      "INT AS (wrong * 10), day_count INT AS (a), day DATE AS (DATE(time) + INTERVAL day_count "
+      "DAY), local DATETIME AS (time), KEY (wrong))");
+  Execute("CREATE MATERIALIZED VIEW v AS SELECT SUM(wrong) AS total FROM t");
+  Execute("SET time_zone = '+09:00'");
+  Execute("INSERT INTO t (id, a, time) VALUES (1, 1, '2020-01-02 01:00:00')");
+  const auto catalog = *catalog::Catalog::Decode(GetState().catalog());
+  catalog::Table table = *catalog->FindTable("shop", "t");
+  table.columns[3].default_expression = "((`a` + 2))";
+  ++table.version;
+  catalog::CatalogEditor editor(*catalog);
+  editor.PutTable(table);
+  topology::MapChange change;
+  *change.mutable_catalog() = editor.change();
+  ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
+  cluster_->RunFor(5s);
+  ASSERT_EQ(Query("SELECT wrong FROM t"), "2");
+
+  Execute("FINALIZE UPGRADE");
+  Execute("CREATE TABLE copy LIKE t");
+  Execute("CREATE TABLE added (a INT)");
+  Execute("ALTER TABLE added ADD b INT AS (a)");
+  Execute("CREATE TABLE created (a INT, b INT AS (a))");
+  cluster_->RunFor(20s);
+  EXPECT_EQ(Query("SELECT derived, day, local FROM t FORCE INDEX (wrong) WHERE wrong = 3"),
+            "30,2020-01-03,2020-01-02 01:00:00");
+  EXPECT_EQ(Query("SELECT total FROM v"), "3");
+  EXPECT_EQ(Query("SELECT table_name, state FROM information_schema.schema_jobs WHERE operation = "
+                  "'UPGRADE GENERATED VALUES'"),
+            "t,succeeded");
 }
 
 TEST_F(RollingUpgradeTest, OnlyFinalizationRaisesTheVersion) {
