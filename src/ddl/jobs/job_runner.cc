@@ -304,16 +304,25 @@ Status JobRunner::ExportLoadedRows(const Job& job) {
 }
 
 // New transactions queue behind a request for the lock. So it first waits out the open ones without
-// the lock, and its timeout grows only as far as the later ones require.
+// the lock, and its timeout grows only as far as the later ones require. If that wait shows that
+// transactions overlap, DROP, TRUNCATE and RENAME queue new ones at once, as MySQL does. Other jobs
+// do so once the longest regular timeout is reached.
 StatusOr<execution::ExclusiveTableLock> JobRunner::LockTables(
     const Job& job, std::span<const catalog::TablePointer> tables) {
   access::DataClient& client = *resources_.data_client;
+  const io::Clock& clock = *resources_.environment.clock;
+  const bool is_drain = std::ranges::any_of(job.steps(0).tables(), &TableChange::lock_storage_id);
+  Duration longest_wait{};
   for (Duration timeout = kMinTableLockTimeout;;
        timeout = std::min(2 * timeout, kMaxTableLockTimeout)) {
+    const MonotonicTime start_time = clock.GetMonotonicTime();
     TL_RETURN_IF_ERROR(RunForEachTable(
         tables, [&](const catalog::Table& table) { return client.WaitForTransactions(table.id); }));
     TL_RETURN_IF_ERROR(CheckTask(job));
-    auto lock = execution::ExclusiveTableLock::Acquire(client, *tables[0]->lock, timeout);
+    if (is_drain || timeout == kMaxTableLockTimeout)
+      longest_wait = std::max(longest_wait, clock.GetMonotonicTime() - start_time);
+    auto lock = execution::ExclusiveTableLock::Acquire(client, *tables[0]->lock,
+                                                       std::max(timeout, 2 * longest_wait));
     if (lock.ok()) {
       // A transaction that has lost its shared lock in a failover stays open in other partitions.
       // The next fence would wait for it, while it may wait for a statement that the fence delays.

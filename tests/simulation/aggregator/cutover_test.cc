@@ -212,6 +212,40 @@ TEST_F(CutoverTest, AWriterThatHasLostItsSharedLockInAFailoverDelaysNoOtherState
   EXPECT_EQ(Query("SELECT COUNT(*) FROM events"), "0");
 }
 
+TEST_F(CutoverTest, OverlappingWritersDelayATruncationByAFewOfTheirDurations) {
+  for (const Duration duration : {Duration(1s), Duration(45s)}) {
+    // Three connections each commit one transaction after the other, with staggered starts.
+    io::FiberGroup fibers(cluster_->client_environment().loop);
+    const io::Clock& clock = *cluster_->client_environment().clock;
+    const MonotonicTime end_time = clock.GetMonotonicTime() + 7 * duration;
+    bool is_truncated = false;
+    for (int index = 0; index < 3; ++index) {
+      fibers.Start([&, index, writer = std::shared_ptr(Connect(1))] {
+        io::SleepFiber(duration * index / 3);
+        while (!is_truncated && clock.GetMonotonicTime() < end_time) {
+          EXPECT_EQ(writer->Query("BEGIN"), "OK");
+          EXPECT_THAT(writer->Query(fmt::format("REPLACE INTO events (id) VALUES ({})", index)),
+                      StartsWith("OK"));
+          io::SleepFiber(duration);
+          EXPECT_EQ(writer->Query("COMMIT"), "OK");
+        }
+      });
+    }
+    cluster_->RunFor(duration);
+    const MonotonicTime start_time = clock.GetMonotonicTime();
+    const auto has_running_job = [&] {
+      return !Query("SHOW SCHEMA JOBS WHERE state = 'running'").empty();
+    };
+    StartQuery(*administrator_, "TRUNCATE events");
+    while (has_running_job()) cluster_->RunFor(duration / 10);
+    EXPECT_LT(clock.GetMonotonicTime() - start_time, 4 * duration);
+    EXPECT_EQ(administrator_->ReadAnswer(), "OK");
+    is_truncated = true;
+    cluster_->RunFor(2 * duration);
+    ASSERT_EQ(fibers.size(), 0);
+  }
+}
+
 TEST_F(CutoverTest, AFullCatalogStillAcceptsADrop) {
   constexpr size_t kMaxCatalogSize = size_t{16} << 20;
   Execute(fmt::format("ALTER TABLE events COMMENT '{}'", std::string(2000, 'x')));
