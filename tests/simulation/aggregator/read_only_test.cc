@@ -58,6 +58,39 @@ TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogChangesNoDefinition) {
   EXPECT_THAT(WriteWithStaleCatalog("TRUNCATE TABLE t"), IsError(1290));
 }
 
+TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogRunsNoCascade) {
+  Execute("CREATE TABLE parents (id INT PRIMARY KEY)");
+  Execute("CREATE TABLE children (id INT REFERENCES parents (id) ON DELETE CASCADE)");
+  Execute("INSERT INTO parents VALUES (1), (2), (3)");
+  Execute("INSERT INTO children SELECT id FROM parents");
+  EXPECT_THAT(WriteWithStaleCatalog("DELETE FROM parents"), IsError(1290));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM children"), "3");
+}
+
+TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogRestoresNoTable) {
+  const auto writer = Connect(1);
+  ASSERT_THAT(writer->Query("BACKUP DATABASE shop TO 'first'"), testing::StartsWith("OK"));
+  EXPECT_THAT(WriteWithStaleCatalog("RESTORE DATABASE copy FROM 'first'"), IsError(1290));
+  EXPECT_EQ(Query("SHOW DATABASES LIKE 'copy'"), "");
+}
+
+TEST_F(ReadOnlyTest, AnAggregatorThatPausesDuringARestorePublishesNoTableAfterwards) {
+  const auto writer = Connect(1);
+  Execute("INSERT INTO t VALUES (1), (2), (3)");
+  ASSERT_THAT(writer->Query("BACKUP DATABASE shop TO 'first'"), testing::StartsWith("OK"));
+  const uint64_t version = GetState().catalog().version();
+  writer->SendQuery("RESTORE DATABASE copy FROM 'first'");
+  ASSERT_TRUE(
+      cluster_->simulator().RunUntil([&] { return GetState().catalog().version() > version; }, 5s));
+  cluster_->GetAggregator(1).SetPaused(true);
+  Execute("SET GLOBAL super_read_only = ON");
+  ASSERT_EQ(Query("SHOW DATABASES LIKE 'copy'"), "");
+  cluster_->GetAggregator(1).SetPaused(false);
+  ExpectHealthy();
+  EXPECT_THAT(writer->ReadAnswer(), testing::StartsWith("ERROR"));
+  EXPECT_EQ(Query("SHOW DATABASES LIKE 'copy'"), "");
+}
+
 TEST_F(ReadOnlyTest, AnAggregatorWithAStaleCatalogLoadsNoFile) {
   // A large file is loaded by a job.
   for (int id = 0; id < 1500000; ++id) local_file_ += fmt::format("{}\n", id);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "tests/simulation/harness/schema_version_checker.h"
 
 namespace twinleaf::simulation {
 namespace {
@@ -83,7 +84,8 @@ Status MapChecker::Check(const topology::ClusterMapPointer& map) {
                        rule);
     }
   }
-  return OkStatus();
+  return previous ? CheckAdjacentSchemaVersions(previous->state().catalog(), state.catalog())
+                  : OkStatus();
 }
 
 }  // namespace twinleaf::simulation

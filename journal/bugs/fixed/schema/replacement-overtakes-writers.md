@@ -16,7 +16,8 @@ A version that is closed to all statements, before the new one, was rejected: on
 fence alone would make plain reads queue behind an idle transaction.
 
 **Cost.** These statements have one more catalog version and three more rounds over the partitions for each table. They
-delay new writers for up to 0.1 s, or longer if transactions keep overlapping, and never end beside overlapping transactions
-of more than 20 s. They have no effect while a pair is lost. The reversible step needs cluster version 6.
+delay new writers for up to 0.1 s, or [longer if transactions keep overlapping](overlapping-writers-starve-drop.md).
+They have no effect while a pair is lost. The reversible step needs cluster version 6.
 
-**Test.** `ReplacementTest` and `CutoverTest` in `tests/simulation/aggregator/cutover_test.cc`.
+**Test.** `ReplacementTest` and `CutoverTest` in `tests/simulation/aggregator/cutover_test.cc`. Every simulated cluster checks each pair of
+adjacent catalog versions with `CheckAdjacentSchemaVersions`.
