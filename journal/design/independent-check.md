@@ -278,7 +278,6 @@ These leads come from reading the code, or were seen once, and have not been rep
 
 - `FORCE` skips a leaf that is down and being removed, instead of refusing, although that leaf may have the only complete copy.
 - The repair of a reference table can miss a prepared transaction that waits for a pair that is down.
-- A statement that a driver sends by itself, such as `SELECT 1`, can consume the error 1213 that follows a failed prepare.
 - A new master among nodes of 0.4.0 has no confirmed time, so it does not purge the binary log.
 - `CHECK REPLICAS` once gave no answer for 60 s after a zone was partitioned.
 - On RocksDB, a leaf once had not taken its primaries back 40 s after a kill.

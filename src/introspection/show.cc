@@ -154,7 +154,9 @@ StatusOr<sql::QueryPointer> BuildConstantQuery(
     std::initializer_list<std::pair<std::string_view, std::string_view>> cells) {
   std::vector<std::string> items;
   for (const auto& [name, value] : cells) {
-    items.push_back(fmt::format("{} AS {}", QuoteString(value), sql::QuoteIdentifier(name)));
+    // mysqldump reads a definition without a conversion, and loads it as UTF-8.
+    items.push_back(
+        fmt::format("_utf8mb4{} AS {}", QuoteString(value), sql::QuoteIdentifier(name)));
   }
   return sql::ParseQuery(fmt::format("SELECT {}", fmt::join(items, ", ")));
 }

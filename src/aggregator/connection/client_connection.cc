@@ -1,5 +1,8 @@
 #include "aggregator/connection/client_connection.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -354,16 +357,24 @@ Status ClientConnection::UseDatabase(std::string_view name) {
 Status ClientConnection::RunSessionCommand(absl::FunctionRef<Status()> command) {
   const bool was_open = session_->transaction().IsOpen();
   Status status = session_->RunCommand(command);
-  has_unreported_rollback_ |= was_open && HasErrorCode(status, errors::kRetryable);
+  if (was_open && HasErrorCode(status, errors::kRetryable)) {
+    has_unreported_rollback_ = true;
+    has_refused_read_ = false;
+  }
   return status;
 }
 
 // In MySQL, only a statement can end a transaction. So drivers ignore the error of
-// COM_STMT_PREPARE, and would commit the rest of the transaction.
+// COM_STMT_PREPARE, and would commit the rest of the transaction. They can also ignore that of a
+// statement of their own, such as SELECT 1, so only the error of a write or a commit is the last.
 Status ClientConnection::ReportRollback(std::string_view text) {
   const std::string word = ReadFirstWord(text, session_->settings());
   if (word == "show") return OkStatus();
-  has_unreported_rollback_ = false;
+  const bool is_read =
+      word == "select" || word == "do" || word == "use" ||
+      (word == "set" && !absl::StrContains(absl::AsciiStrToLower(std::string(text)), "autocommit"));
+  if (is_read && std::exchange(has_refused_read_, true)) return OkStatus();
+  has_unreported_rollback_ = is_read;
   if (word == "rollback" || word == "begin" || word == "start") return OkStatus();
   return MakeError(errors::kRetryable,
                    "The transaction was rolled back by the error of an earlier command; try "
@@ -578,6 +589,11 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
         session_->settings().is_client_latin1 &&
         mysql::DecodeLatin1Parameters(statement->parameters, &parameters_);
     session_->set_has_converted_text(statement->has_converted_text || has_converted_parameters);
+    if (has_converted_parameters) {
+      TL_RETURN_IF_ERROR(EncodeLatin1Parameters(*statement->prepared, statement->settings,
+                                                *session_, statement->parameters.blob_indexes,
+                                                parameters_));
+    }
     return ExecutePrepared(*statement->prepared, statement->settings,
                            {.session = *session_,
                             .result = result,

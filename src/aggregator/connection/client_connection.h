@@ -133,6 +133,7 @@ class ClientConnection final : private ClientChannel::Handler {
   bool has_tls_state_ = false;
   bool is_command_interrupted_ = false;
   bool has_unreported_rollback_ = false;
+  bool has_refused_read_ = false;  // Since that rollback.
 };
 
 }  // namespace twinleaf::aggregator

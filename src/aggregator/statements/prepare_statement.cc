@@ -8,7 +8,6 @@
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/prepared_execution.h"
 #include "base/errors.h"
-#include "types/latin1.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -61,22 +60,6 @@ Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   return OkStatus();
 }
 
-// Text is held as UTF-8, but a parameter in place of a binary string has the connection's bytes.
-Status EncodeLatin1Parameters(const NamedStatements::Entry& entry, Session& session,
-                              std::span<const uint32_t> blob_indexes, Row& parameters) {
-  session.set_prepared_settings(&entry.settings);
-  TL_ASSIGN_OR_RETURN(const PlanPointer description, DescribePrepared(*entry.prepared, session));
-  for (size_t i = 0; description != nullptr && i < description->parameter_types.size(); ++i) {
-    const DataType& type = description->parameter_types[i].type;
-    // The type that a NULL literal gives has no length, and yields to any other.
-    if (type.IsBinaryString() && type.length > 0 && parameters[i].kind() == ValueKind::kString &&
-        !std::ranges::binary_search(blob_indexes, i)) {
-      parameters[i].SetString(EncodeLatin1(parameters[i].GetString()));
-    }
-  }
-  return OkStatus();
-}
-
 }  // namespace
 
 Status CheckPreparedLimits(size_t existing_count, size_t total_text_size,
@@ -122,7 +105,8 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
     }
   }
   if (session.settings().is_client_latin1 && !parameters.empty())
-    TL_RETURN_IF_ERROR(EncodeLatin1Parameters(found->second, session, blob_indexes, parameters));
+    TL_RETURN_IF_ERROR(EncodeLatin1Parameters(prepared, found->second.settings, session,
+                                              blob_indexes, parameters));
   return ExecutePrepared(prepared, found->second.settings,
                          {.session = session,
                           .result = request.result,

@@ -9,6 +9,7 @@
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/variable_hints.h"
 #include "base/bytes.h"
+#include "types/latin1.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -139,6 +140,22 @@ StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& se
     return CheckPlanPrivileges(*plan, session);
   }));
   return plan;
+}
+
+Status EncodeLatin1Parameters(const PreparedText& prepared, const PreparedSettings& settings,
+                              Session& session, std::span<const uint32_t> blob_indexes,
+                              Row& parameters) {
+  session.set_prepared_settings(&settings);
+  TL_ASSIGN_OR_RETURN(const PlanPointer description, DescribePrepared(prepared, session));
+  for (size_t i = 0; description != nullptr && i < description->parameter_types.size(); ++i) {
+    const DataType& type = description->parameter_types[i].type;
+    // The type that a NULL literal gives has no length, and yields to any other.
+    if (type.IsBinaryString() && type.length > 0 && parameters[i].kind() == ValueKind::kString &&
+        !std::ranges::binary_search(blob_indexes, i)) {
+      parameters[i].SetString(EncodeLatin1(parameters[i].GetString()));
+    }
+  }
+  return OkStatus();
 }
 
 Status ExecutePrepared(const PreparedText& prepared, const PreparedSettings& settings,

@@ -8,6 +8,7 @@
 #include "aggregator/statements/account_backup.h"
 #include "aggregator/statements/analyze_statement.h"
 #include "aggregator/statements/handlers.h"
+#include "aggregator/statements/latin1_definitions.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/schema_admission.h"
 #include "aggregator/statements/temporary_table_statement.h"
@@ -16,6 +17,7 @@
 #include "ddl/definitions/table_editor.h"
 #include "execution/maintenance/schema_change.h"
 #include "introspection/information_schema.h"
+#include "types/latin1.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -293,8 +295,11 @@ StatusOr<catalog::TablePointer> OpenTable(const sql::TableName& name, Privileges
   return table;
 }
 
-Status ExecuteStatement(const sql::DdlStatement& statement, const Request& request) {
+Status ExecuteStatement(const sql::DdlStatement& original, const Request& request) {
   Session& session = request.session;
+  const sql::DdlStatement statement = IsLatin1(session.settings().plan.connection_collation)
+                                          ? AddLatin1Introducers(original)
+                                          : original;
   if (ConcernsTemporaryTable(statement, session))
     return ExecuteTemporaryTableStatement(statement, request);
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(

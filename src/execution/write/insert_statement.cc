@@ -105,7 +105,7 @@ struct RowRange {
 struct RowStep {
   uint32_t column = 0;
   const expression::Expression* value = nullptr;
-  std::vector<plan::Slot> fields = {};  // The variables of LOAD DATA that `value` reads.
+  std::vector<plan::Slot> fields = {};  // The variables of LOAD DATA that `value` may read.
   bool is_final = true;                 // No later step assigns the column.
 };
 
@@ -232,9 +232,16 @@ class InsertBody : public StatementBody {
       RowStep& step = row_steps_.emplace_back(RowStep{column, value.get()});
       if (value == nullptr) continue;
       builder.NoteSideEffects(value);
+      // A subquery, another variable or another column can pass any field on.
+      bool has_indirect_input =
+          value->HasAny(expression::kNeedsSession | expression::kUsesSubqueries);
       for (const plan::Slot slot : CollectSlots(*value)) {
-        if (std::ranges::count(node_.file_variables, slot) > 0) step.fields.push_back(slot);
+        const bool is_field = std::ranges::count(node_.file_variables, slot) > 0;
+        if (is_field) step.fields.push_back(slot);
+        has_indirect_input |= !is_field;
       }
+      if (has_indirect_input)
+        step.fields.assign(node_.file_variables.begin(), node_.file_variables.end());
     }
     for (size_t i = 0; i < row_steps_.size(); ++i)
       row_steps_[i].is_final = last_steps[row_steps_[i].column] == i;

@@ -1,8 +1,11 @@
 #include "execution/write/loaded_fields.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
+#include <iterator>
+#include <string>
 
 #include "base/errors.h"
 
@@ -14,6 +17,37 @@ constexpr std::string_view kReplacementCharacter = "\xef\xbf\xbd";
 absl::string_view GetTrimmedText(const Value& value) {
   const std::string_view text = value.GetString();
   return absl::StripAsciiWhitespace({text.data(), text.size()});
+}
+
+std::string ExtractDigits(absl::string_view text) {
+  std::string digits;
+  std::ranges::copy_if(text, std::back_inserter(digits), absl::ascii_isdigit);
+  return digits;
+}
+
+// Returns whether `value` is computed from `fields` without moving parts of their text.
+bool KeepsTextOrder(const expression::Expression& value, std::span<const plan::Slot> fields) {
+  using enum expression::FunctionId;
+  if (value.kind() == expression::ExpressionKind::kColumn)
+    return std::ranges::count(fields, value.index()) > 0;
+  if (!value.type().IsString() || !value.HasAny(~unsigned{expression::kUsesParameters}))
+    return true;
+  return value.IsCall({kReplace, kTrim, kLtrim, kRtrim, kLeft, kSubstring, kSubstringIndex, kIf,
+                       kCase, kCoalesce, kIfnull, kNullif}) &&
+         std::ranges::all_of(value.arguments(), [&](const expression::ExpressionPtr& argument) {
+           return KeepsTextOrder(*argument, fields);
+         });
+}
+
+// Returns whether the date `result` has its parts in the order of `field`.
+bool HasOrderOfField(const Value& result, const Value& field, bool keeps_text_order) {
+  constexpr size_t kMinDateSize = 6;
+  if (field.is_null()) return false;
+  const absl::string_view result_text = GetTrimmedText(result);
+  const absl::string_view field_text = GetTrimmedText(field);
+  return result_text == field_text ||
+         (field_text.size() >= kMinDateSize && absl::StartsWith(result_text, field_text)) ||
+         (keeps_text_order && ExtractDigits(field_text).starts_with(ExtractDigits(result_text)));
 }
 
 }  // namespace
@@ -44,7 +78,7 @@ Status EvaluateLoadedValue(const expression::Expression& value, std::span<const 
   if (column.HasDate() && value.type().IsString()) {
     TL_RETURN_IF_ERROR(value.Evaluate(frame.slots(), context, result));
     const auto is_result = [&](plan::Slot field) {
-      return !frame[field].is_null() && GetTrimmedText(frame[field]) == GetTrimmedText(*result);
+      return HasOrderOfField(*result, frame[field], KeepsTextOrder(value, fields));
     };
     if (!result->is_null() && std::ranges::any_of(fields, is_result))
       TL_RETURN_IF_ERROR(CheckDateOrder(result->GetString(), target, "row"));

@@ -129,9 +129,17 @@ Status ResolveRowReads(const Source& source, const SlotTable& slots,
   bool is_supported = true;
   const auto resolve_read = [&](const Expression& node) {
     if (!IsColumn(node) || !source.slots.contains(node->index())) return Expression();
-    is_supported &= is_assigned[node->index() - source.first_slot];
-    return expression::MakeColumn(node->index(), node->type().WithNullable(true),
-                                  slots.GetName(node->index()));
+    const uint32_t position = node->index() - source.first_slot;
+    Expression read = expression::MakeColumn(node->index(), node->type().WithNullable(true),
+                                             slots.GetName(node->index()));
+    if (source.table->columns[position].sequence_id == 0) {
+      is_supported &= is_assigned[position];
+      return read;
+    }
+    // As in MySQL, an AUTO_INCREMENT column is 0 until its value is generated.
+    Expression zero = expression::MakeConstant(GetZeroValue(node->type()), node->type());
+    if (!is_assigned[position]) return zero;
+    return expression::MakeCall(FunctionId::kCoalesce, {read, zero}).value_or(read);
   };
   for (plan::Assignment& step : steps) {
     if (ReadsAny(step.value, source.slots)) {
@@ -402,6 +410,9 @@ Status StatementPlanner::FinishInsert(JoinGroup rows, std::vector<Output> output
   }
   SlotSet required;
   for (const Output& output : query.outputs) required.insert(output.slot);
+  // The checks of LOAD DATA also read the fields that reach a value only indirectly.
+  if (!insert.row_steps.empty())
+    required.insert(insert.file_variables.begin(), insert.file_variables.end());
   TL_ASSIGN_OR_RETURN(insert.source, planner_.PlanRoot(query));
   return Finish(query, &insert.source, std::move(required), {&insert.target, 1});
 }

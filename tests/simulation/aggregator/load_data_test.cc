@@ -97,6 +97,27 @@ TEST_F(LoadDataTest, RefusesInvalidTextThatAFunctionWouldReplace) {
   EXPECT_EQ(LoadValue("TEXT", "(@a) SET value = HEX(@a)", "\xe9\n", "value"), "E9");
 }
 
+TEST_F(LoadDataTest, ChecksAFieldThatReachesItsColumnIndirectly) {
+  for (const char* assignments :
+       {"value = (SELECT @a FROM (SELECT 1 UNION SELECT 2) AS n LIMIT 1)",
+        "id = (@b := @a), value = @b", "id = @a, value = id", "value = REPLACE(@a, '/', '-')",
+        "value = CONCAT(@a, ' 00:00')", "value = SUBSTRING_INDEX(CONCAT(@a, ' x'), ' ', 1)"}) {
+    const std::string clauses = fmt::format("(@a) SET {}", assignments);
+    EXPECT_THAT(LoadValue("DATE", clauses, "04/03/26\n"), HasSubstr("four-digit year")) << clauses;
+    EXPECT_EQ(LoadValue("DATE", clauses, "2026/3/4\n", "value"), "2026-03-04") << clauses;
+  }
+  // The statement has put the year first, although the digits are the same.
+  EXPECT_EQ(LoadValue("DATE", "(@a) SET value = CONCAT(RIGHT(@a, 2), '-03-', LEFT(@a, 2))",
+                      "26/03/26\n", "value"),
+            "2026-03-26");
+  for (const char* assignments :
+       {"value = (SELECT REGEXP_REPLACE(@a, 'x', 'y') FROM (SELECT 1 UNION SELECT 2) AS n LIMIT 1)",
+        "id = LENGTH(@b := @a), value = REGEXP_REPLACE(@b, 'x', 'y')"}) {
+    EXPECT_THAT(LoadValue("TEXT", fmt::format("(@a) SET {}", assignments), "x\xe9\n"),
+                HasSubstr("column 'value' at line 1"));
+  }
+}
+
 TEST_F(LoadDataTest, RunsAssignmentsFromLeftToRight) {
   const auto load_row = [&](std::string_view clauses) {
     return LoadValue("DECIMAL(12, 8) DEFAULT 7", clauses, "2\n", "id, value");

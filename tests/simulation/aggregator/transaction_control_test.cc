@@ -41,6 +41,21 @@ TEST_F(TransactionControlTest, RetryableErrorOfAnyCommandRollsBack) {
       EXPECT_EQ(client->Query("SELECT id FROM items"), "");
     }
   }
+  // A driver can also ignore the error of a statement that it has sent by itself.
+  client->Query("SET autocommit = 0");
+  for (const char* statement :
+       {"INSERT INTO items VALUES (2, 'b')", "COMMIT", "SET AUTOCOMMIT = 1"}) {
+    SCOPED_TRACE(statement);
+    ASSERT_EQ(client->Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+    client->SendCommand("\x16SELECT 1 FROM missing");
+    ASSERT_THAT(client->ReadAnswer(), IsError(1213));
+    EXPECT_THAT(client->Query("SELECT 1"), IsError(1213));
+    EXPECT_EQ(client->Query("SELECT 1"), "1");
+    EXPECT_EQ(client->Query("SET net_write_timeout = 600"), "OK");
+    EXPECT_THAT(client->Query(statement), IsError(1213));
+    EXPECT_EQ(client->Query("COMMIT"), "OK");
+    EXPECT_EQ(client->Query("SELECT id FROM items"), "");
+  }
 }
 
 TEST_F(TransactionControlTest, CommitsImplicitlyAsMysqlDoes) {
