@@ -123,7 +123,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [ALTER TABLE with RENAME TO can fail after its other clauses took effect (open)](bugs/open/alter-with-rename-is-not-atomic.md)
 - [A partition that moves can leave a gap in the log archive (open)](bugs/open/archive-gap-after-move.md)
 - [Starting the log archive waits 81 s for a silent store (open)](bugs/open/archive-start-waits-for-silent-store.md)
-- [Two assignments read another value than MySQL's (open)](bugs/open/assignment-reads-other-value.md)
 - [One retryable reply of S3 fails a backup (open)](bugs/open/backup-fails-at-retryable-reply.md)
 - [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
 - [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
@@ -145,8 +144,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
 - [MySQL refuses some definitions of a dump (open)](bugs/open/dump-refused-by-mysql.md)
 - [Error messages contain raw bytes (open)](bugs/open/error-messages-have-raw-bytes.md)
-- [Row expiration can resume before a dump is loaded (open)](bugs/open/expiration-during-interrupted-load.md)
-- [A cascade that always times out stops the expiration of its partition (open)](bugs/open/expiration-stops-at-slow-cascade.md)
+- [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
 - [A failing disk gives a spilled transaction an error that is not retryable (open)](bugs/open/failed-disk-error-is-not-retryable.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [A search for a frequent word gets error 1041 (open)](bugs/open/frequent-word-exceeds-memory.md)
@@ -159,10 +157,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An immutable backup cannot be restored (open)](bugs/open/immutable-backup-cannot-be-restored.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
-- [A latin1 dump does not load if a column name is not ASCII (open)](bugs/open/latin1-dump-with-non-ascii-name.md)
-- [A definition loses the character set of its literals (open)](bugs/open/latin1-literals-in-definitions.md)
-- [A latin1 parameter changes in a temporary table's BLOB (open)](bugs/open/latin1-parameter-of-temporary-table.md)
-- [The checks of LOAD DATA miss some values of SET (open)](bugs/open/load-checks-miss-indirect-values.md)
 - [The generated ids of LOAD DATA need not be consecutive (open)](bugs/open/load-ids-not-consecutive.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
@@ -175,7 +169,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Two statements that release 0.4.0 accepted are refused (open)](bugs/open/new-refusals-of-stored-values.md)
 - [A newer dump makes a channel skip the rows of tables that were empty (open)](bugs/open/newer-dump-skips-rows-of-empty-tables.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
-- [DROP, TRUNCATE and RENAME wait for as long as long transactions overlap (open)](bugs/open/overlapping-writers-starve-drop.md)
 - [A point read fails in a large REPEATABLE READ transaction (open)](bugs/open/own-write-read-exceeds-memory.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [A promoted standby lacks three global variables of its source (open)](bugs/open/promotion-drops-global-variables.md)
@@ -236,6 +229,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A partitioned aggregator accepted a dropped account](bugs/fixed/clients/cut-off-aggregator-accepts-login.md)
 - [CREATE USER ... DEFAULT ROLE granted any role](bugs/fixed/clients/default-role-without-grant.md)
 - [After USE, two drivers wrote to the previous database](bugs/fixed/clients/driver-database-tracking.md)
+- [A driver's own statement could consume the error of a rolled-back transaction](bugs/fixed/clients/driver-statement-consumes-rollback-error.md)
 - [IPv4 clients of an IPv6 socket got the wrong account](bugs/fixed/clients/dual-stack-hosts.md)
 - [mysqldump --all-databases wrote an empty dump](bugs/fixed/clients/dump-of-all-databases-was-empty.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
@@ -246,6 +240,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A driver committed half of a transaction after an error of COM_STMT_PREPARE](bugs/fixed/clients/ignored-prepare-error-cuts-transaction.md)
 - [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
 - [A definer that was created after its view needed exactly the view's host](bugs/fixed/clients/later-definer-needed-exact-host.md)
+- [A latin1 dump did not load if a name was not ASCII](bugs/fixed/clients/latin1-dump-with-non-ascii-name.md)
 - [A latin1 connection stored text double-encoded](bugs/fixed/clients/latin1-statement-text.md)
 - [A latin1 connection stored other bytes than MySQL](bugs/fixed/clients/latin1-variable-parameter.md)
 - [LOCK TABLES locked nothing](bugs/fixed/clients/lock-tables-locked-nothing.md)
@@ -506,9 +501,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Schema changes ignored LOCK TABLES on the tables that they do not name](bugs/fixed/schema/change-ignores-table-lock.md)
 - [A transaction waited for itself at a cutover](bugs/fixed/schema/cutover-waits-for-own-transaction.md)
 - [A transaction stored two defaults of one column](bugs/fixed/schema/default-changes-in-transaction.md)
+- [Row expiration resumed before a dump was loaded](bugs/fixed/schema/expiration-after-paused-load.md)
 - [Rows expired while a dump was loaded](bugs/fixed/schema/expiration-during-dump-load.md)
 - [Row expiration ignored `read_only`](bugs/fixed/schema/expiration-ignores-read-only.md)
 - [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)
+- [A cascade that always timed out stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-slow-cascade.md)
 - [Row expiration trusted the wall clock of one leaf](bugs/fixed/schema/expiration-trusts-one-clock.md)
 - [A GLOBAL index prevented a foreign key to a reference or unsharded table](bugs/fixed/schema/global-index-refuses-foreign-key.md)
 - [IGNORE skipped rows for a schema job's temporary constraints](bugs/fixed/schema/ignore-temporary-checks.md)
@@ -531,6 +528,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Adding an AUTO_INCREMENT column never ended after a key update](bugs/fixed/schema/numbering-never-ends.md)
 - [The numbering of a column repeated ids that clients wrote meanwhile](bugs/fixed/schema/numbering-repeats-written-ids.md)
 - [An INSERT was refused while its omitted column got NOT NULL and a default](bugs/fixed/schema/old-default-meets-new-condition.md)
+- [DROP, TRUNCATE and RENAME waited for as long as long transactions overlapped](bugs/fixed/schema/overlapping-writers-starve-drop.md)
 - [A default with a table qualifier failed after a rename](bugs/fixed/schema/qualified-default.md)
 - [Any schema change aborted queries that were sending rows](bugs/fixed/schema/query-aborted-by-schema-change.md)
 - [RENAME TABLE created materialized views without a privilege](bugs/fixed/schema/rename-created-view-without-privilege.md)
@@ -542,6 +540,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Before FINALIZE UPGRADE, TRUNCATE spread the loss of a pair to a whole table](bugs/fixed/schema/unfinalized-cutover-awaits-lost-pair.md)
 - [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
+- [Wrong generated values of release 0.4.0 survived the upgrade](bugs/fixed/schema/upgrade-keeps-wrong-generated-values.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
 - [ADD COLUMN changed the rows of existing views](bugs/fixed/schema/view-rebinding.md)
 
@@ -553,6 +552,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A shard key refused values that other columns answer](bugs/fixed/sql/ambiguous-shard-key.md)
 - [A condition captured the id of a row that was not changed](bugs/fixed/sql/assigning-conditions.md)
 - [ORDER BY ran an assignment before the sort](bugs/fixed/sql/assignment-alias-in-order.md)
+- [An inserted value read NULL from an AUTO_INCREMENT column](bugs/fixed/sql/assignment-reads-other-value.md)
 - [A comparison of two binary collations depended on its order](bugs/fixed/sql/binary-collation-join.md)
 - [The errors of foreign keys showed a hidden child table](bugs/fixed/sql/cascade-error-showed-hidden-row.md)
 - [A multi-row `DELETE` left orphans in a table without a primary key](bugs/fixed/sql/cascade-of-moved-row.md)
@@ -604,12 +604,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Writing back an unchanged JSON document counted as a change](bugs/fixed/sql/json-unchanged-update.md)
 - [UPPER and LOWER of latin1 text used Unicode's mappings](bugs/fixed/sql/latin1-case-mapping.md)
 - [A latin1 result dropped characters](bugs/fixed/sql/latin1-drops-characters.md)
+- [A definition lost the character set of its literals](bugs/fixed/sql/latin1-literals-in-definitions.md)
 - [A latin1 ENUM or SET did not accept its own bytes](bugs/fixed/sql/latin1-members-from-bytes.md)
 - [A binary connection could not name the latin1 members that it had defined](bugs/fixed/sql/latin1-members-on-binary-connection.md)
+- [A latin1 parameter changed in a temporary table's BLOB](bugs/fixed/sql/latin1-parameter-of-temporary-table.md)
 - [A latin1 TEXT column truncated values that fit](bugs/fixed/sql/latin1-text-capacity.md)
 - [Columns of release 0.2.0 silently merged keys that MySQL distinguishes](bugs/fixed/sql/legacy-collation-weights.md)
 - [LIKE ignored NO_BACKSLASH_ESCAPES and wildcards as escapes](bugs/fixed/sql/like-escapes.md)
 - [LOAD DATA ran SET in the order of the columns](bugs/fixed/sql/load-assignment-order.md)
+- [The checks of LOAD DATA missed some values of SET](bugs/fixed/sql/load-checks-miss-indirect-values.md)
 - [LOAD DATA misread a date that passed through a variable](bugs/fixed/sql/load-date-through-variable.md)
 - [LOAD DATA dropped backslashes](bugs/fixed/sql/load-dropped-backslashes.md)
 - [LOAD DATA ignored records instead of lines](bugs/fixed/sql/load-ignored-lines.md)
