@@ -5,10 +5,12 @@
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <memory>
 #include <pugixml.hpp>
+#include <random>
 #include <thread>
 #include <utility>
 
@@ -19,12 +21,37 @@ namespace {
 
 using CurlInteger = decltype(0L);
 
-constexpr int kMaxAttemptCount = 4;
-constexpr std::chrono::milliseconds kFirstRetryDelay{100};
+using SteadyClock = std::chrono::steady_clock;
+
+constexpr int kMinAttemptCount = 4;
+constexpr Duration kNetworkRetryPeriod = std::chrono::seconds(5);
+constexpr Duration kServerRetryPeriod = std::chrono::seconds(30);
+constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
 constexpr CurlInteger kConnectTimeoutSeconds = 5;
-// A transfer fails once it has been slower than kMinBytesPerSecond for this long.
-constexpr CurlInteger kStallTimeoutSeconds = 20;
-constexpr CurlInteger kMinBytesPerSecond = 1;
+// A transfer fails after this time without a byte.
+constexpr Duration kStallTimeout = std::chrono::seconds(20);
+// The same for a request with a `result_element`.
+constexpr Duration kResultStallTimeout = std::chrono::seconds(60);
+// These can come with any status, including 200 and 400.
+constexpr std::string_view kTransientErrorCodes[] = {
+    "InternalError", "OperationAborted", "RequestTimeout", "ServiceUnavailable", "SlowDown"};
+
+struct TransferProgress {
+  Duration timeout{};
+  curl_off_t byte_count = 0;
+  SteadyClock::time_point time = SteadyClock::now();
+};
+
+// Returns nonzero to abort the transfer.
+int CheckProgress(void* state, curl_off_t /*download_size*/, curl_off_t downloaded_size,
+                  curl_off_t /*upload_size*/, curl_off_t uploaded_size) {
+  auto& progress = *static_cast<TransferProgress*>(state);
+  const curl_off_t byte_count = downloaded_size + uploaded_size;
+  const SteadyClock::time_point now = SteadyClock::now();
+  if (std::exchange(progress.byte_count, byte_count) != byte_count) progress.time = now;
+  return now - progress.time > progress.timeout ? 1 : 0;
+}
 
 size_t AppendToString(char* data, size_t /*unit_size*/, size_t size, void* output) {
   static_cast<std::string*>(output)->append(data, size);
@@ -54,11 +81,10 @@ std::string GetHeader(CURL* handle, const char* name) {
                                                                                    : "";
 }
 
-// Returns only the code, because the rest of an error document can repeat the access key.
-std::string ParseErrorCode(const std::string& body) {
-  pugi::xml_document document;
-  document.load_buffer(body.data(), body.size());
-  return document.child("Error").child_value("Code");
+// The jitter keeps throttled clients from returning together.
+Duration AddJitter(Duration delay) {
+  std::random_device random;
+  return Duration(std::uniform_int_distribution(delay.count() / 2, delay.count())(random));
 }
 
 }  // namespace
@@ -84,16 +110,22 @@ StatusOr<S3Response> S3Client::Send(const S3Request& request) {
     const std::scoped_lock lock(mutex_);
     idle_handles_.push_back(handle);
   };
+  const SteadyClock::time_point start_time = SteadyClock::now();
+  Duration delay = kFirstRetryDelay;
   for (int attempt = 1;; ++attempt) {
-    bool is_transient = false;
-    StatusOr<S3Response> response = SendOnce(handle, request, is_transient);
-    if (!is_transient || attempt == kMaxAttemptCount) return response;
-    std::this_thread::sleep_for(kFirstRetryDelay * (1 << (attempt - 1)));
+    std::optional<Duration> retry_period;
+    StatusOr<S3Response> response = SendOnce(handle, request, retry_period);
+    if (!retry_period ||
+        (attempt >= kMinAttemptCount && SteadyClock::now() > start_time + *retry_period)) {
+      return response;
+    }
+    std::this_thread::sleep_for(AddJitter(delay));
+    delay = std::min(2 * delay, kMaxRetryDelay);
   }
 }
 
 StatusOr<S3Response> S3Client::SendOnce(CURL* handle, const S3Request& request,
-                                        bool& is_transient) const {
+                                        std::optional<Duration>& retry_period) const {
   curl_slist* headers = nullptr;
   const absl::Cleanup reset_handle = [&] {
     curl_easy_reset(handle);
@@ -125,30 +157,44 @@ StatusOr<S3Response> S3Client::SendOnce(CURL* handle, const S3Request& request,
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+  TransferProgress progress{request.result_element == nullptr ? kStallTimeout
+                                                              : kResultStallTimeout};
+  curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+  curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, CheckProgress);
+  curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &progress);
   curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, ("aws:amz:" + options_.region + ":s3").c_str());
   curl_easy_setopt(handle, CURLOPT_USERPWD, options_.credentials.c_str());
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendToString);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
 
   const auto make_error = [&](std::string_view cause) {
-    return MakeError(cause == "NoSuchKey" ? errors::kFileNotFound : errors::kIo,
-                     "{} of s3://{} failed: {}", request.method, request.path, cause);
+    return MakeError(
+        cause == "NoSuchKey" || cause == "NoSuchUpload" ? errors::kFileNotFound : errors::kIo,
+        "{} of s3://{} failed: {}", request.method, request.path, cause);
   };
   if (const CURLcode code = curl_easy_perform(handle); code != CURLE_OK) {
-    is_transient = code != CURLE_PEER_FAILED_VERIFICATION;
-    return make_error(curl_easy_strerror(code));
+    if (code != CURLE_PEER_FAILED_VERIFICATION) retry_period = kNetworkRetryPeriod;
+    return make_error(
+        curl_easy_strerror(code == CURLE_ABORTED_BY_CALLBACK ? CURLE_OPERATION_TIMEDOUT : code));
   }
   CurlInteger http_status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &http_status);
   if (http_status == 416) return S3Response{};
-  if (http_status / 100 != 2 || request.method == "POST") {
-    // The completion of a multipart upload can fail after the status 200.
-    const std::string code = ParseErrorCode(response.body);
-    is_transient = http_status >= 500 || http_status == 429;
+  const bool is_success = http_status / 100 == 2;
+  if (!is_success || request.result_element != nullptr) {
+    pugi::xml_document document;
+    const bool is_complete = document.load_buffer(response.body.data(), response.body.size());
+    // The rest of an error document can repeat the access key.
+    const std::string_view code = document.child("Error").child_value("Code");
+    const bool lacks_result = is_success && code.empty() &&
+                              (!is_complete || document.child(request.result_element).empty());
+    if (http_status >= 500 || http_status == 408 || http_status == 429 || lacks_result ||
+        std::ranges::count(kTransientErrorCodes, code) != 0) {
+      retry_period = kServerRetryPeriod;
+    }
     if (!code.empty()) return make_error(code);
-    if (http_status / 100 != 2) return make_error(fmt::format("HTTP status {}", http_status));
+    if (lacks_result) return make_error(fmt::format("no {}", request.result_element));
+    if (!is_success) return make_error(fmt::format("HTTP status {}", http_status));
   }
   response.entity_tag = GetHeader(handle, "ETag");
   response.content_range = GetHeader(handle, "Content-Range");

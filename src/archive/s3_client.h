@@ -3,11 +3,13 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace twinleaf::archive {
 
@@ -27,6 +29,9 @@ struct S3Request {
   std::map<std::string, std::string> query;
   std::string_view body;
   std::string byte_range;  // "FIRST-LAST", or empty for the whole object.
+  // The root element that a complete reply has, or null. S3 can send the status 200 before it knows
+  // the outcome, and then sends white space until it does.
+  const char* result_element = nullptr;
 };
 
 struct S3Response {
@@ -44,12 +49,15 @@ class S3Client {
   S3Client& operator=(const S3Client&) = delete;
   ~S3Client();
 
-  // Blocks, and repeats `request` a few times after a failure of the network or of the server. A
-  // missing key gives errors::kFileNotFound, and a range beyond the object an empty response.
+  // Blocks, and repeats `request` for 5 s while the network fails, and for 30 s while the server
+  // asks for that. A missing key or upload gives errors::kFileNotFound, and a range beyond the
+  // object an empty response.
   StatusOr<S3Response> Send(const S3Request& request);
 
  private:
-  StatusOr<S3Response> SendOnce(void* handle, const S3Request& request, bool& is_transient) const;
+  // After a transient failure, `retry_period` is the time for which the request may be repeated.
+  StatusOr<S3Response> SendOnce(void* handle, const S3Request& request,
+                                std::optional<Duration>& retry_period) const;
 
   const S3Options options_;
   std::mutex mutex_;

@@ -121,13 +121,19 @@ class S3Upload final : public S3File {
     if (!buffer_.empty()) TL_RETURN_IF_ERROR(UploadPart());
     const std::string body =
         fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_elements_);
-    const S3Request request{"POST", path_, {{"uploadId", upload_id_}}, body};
-    TL_ASSIGN_OR_RETURN(const S3Response response, client_.Send(request));
-    // S3 sends the status 200 before it knows the outcome.
-    pugi::xml_document document;
-    document.load_buffer(response.body.data(), response.body.size());
-    if (!document.child("CompleteMultipartUploadResult").empty()) return OkStatus();
-    return MakeError(errors::kIo, "s3://{} got no CompleteMultipartUploadResult", path_);
+    const Status status = client_
+                              .Send({"POST",
+                                     path_,
+                                     {{"uploadId", upload_id_}},
+                                     body,
+                                     "",
+                                     "CompleteMultipartUploadResult"})
+                              .status();
+    if (!HasErrorCode(status, errors::kFileNotFound)) return status;
+    // The upload was aborted, or an attempt whose reply was lost has completed it.
+    S3Download object(client_, path_);
+    if (object.Open().ok() && object.GetSize().value_or(0) == size_) return OkStatus();
+    return status;
   }
 
   StatusOr<uint64_t> GetSize() override {
@@ -138,7 +144,8 @@ class S3Upload final : public S3File {
  private:
   Status UploadPart() {
     if (upload_id_.empty()) {
-      const S3Request request{"POST", path_, {{"uploads", ""}}};
+      const S3Request request{"POST", path_, {{"uploads", ""}},
+                              "",     "",    "InitiateMultipartUploadResult"};
       TL_ASSIGN_OR_RETURN(const S3Response response, client_.Send(request));
       pugi::xml_document document;
       document.load_buffer(response.body.data(), response.body.size());

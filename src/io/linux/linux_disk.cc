@@ -206,8 +206,9 @@ StatusOr<std::unique_ptr<File>> LinuxDisk::OpenFile(const std::string& path, Ope
   const bool may_create = mode == OpenMode::kCreateIfMissing;
   FileDescriptor descriptor(
       open(path.c_str(), O_RDWR | O_CLOEXEC | (may_create ? O_CREAT : 0), S_IRUSR | S_IWUSR));
-  // A finished backup may be read-only.
-  if (!descriptor.is_valid() && !may_create && (errno == EROFS || errno == EACCES)) {
+  // A finished backup may be read-only. An immutable or append-only file gives EPERM.
+  if (!descriptor.is_valid() && !may_create &&
+      (errno == EROFS || errno == EACCES || errno == EPERM)) {
     descriptor = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   }
   if (!descriptor.is_valid()) return MakeFileError("open", path);

@@ -6,6 +6,7 @@ import json
 import random
 import shutil
 import signal
+import subprocess
 import tarfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -440,6 +441,20 @@ def test_stalled_backup_directory_delays_no_failover(start_cluster):
             assert not any(future.done() for future in restores)
         for future in restores:
             future.result()
+
+
+def test_immutable_backup_is_restored(cluster, database, connection):
+    query(connection, "CREATE TABLE t AS SELECT 7 AS id")
+    query(connection, f"BACKUP DATABASE {database} TO '{database}'")
+    paths = list(cluster.directory.glob(f"*/backups/{database}/*"))
+    assert paths
+    if not shutil.which("chattr") or subprocess.call(["chattr", "+i", *paths]) != 0:
+        pytest.skip("chattr +i needs CAP_LINUX_IMMUTABLE and a file system with that flag")
+    try:
+        query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
+    finally:
+        subprocess.run(["chattr", "-i", *paths], check=True)
+    assert query(connection, f"SELECT id FROM {database}_copy.t") == [(7,)]
 
 
 def test_backup_omits_a_table_that_is_still_being_created(cluster, database, connection):
