@@ -9,6 +9,7 @@
 #include <memory>
 #include <ranges>
 
+#include "archive/lost_objects.h"
 #include "archive/settings.h"
 #include "base/cluster_version.h"
 #include "base/errors.h"
@@ -23,6 +24,8 @@ constexpr std::string_view kStreamPrefix = "log-";
 constexpr std::string_view kPointDirectory = "points";
 constexpr std::string_view kPinDirectory = "pins";
 constexpr std::string_view kHintDirectory = "hints";
+// Of the empty files in a stream's directory that name its lost objects.
+constexpr std::string_view kLostMarkPrefix = "lost-";
 // The objects of one period share a directory, which one S3 request can usually list.
 constexpr uint64_t kPeriodLength = CountMicroseconds(std::chrono::minutes(10));
 
@@ -33,6 +36,12 @@ std::string GetPeriodPath(std::string_view stream, uint64_t period) {
 std::string GetObjectPath(std::string_view stream, uint64_t timestamp) {
   return fmt::format("{}/{}", GetPeriodPath(stream, timestamp / kPeriodLength), timestamp);
 }
+
+std::string GetLostMarkPath(std::string_view stream, uint64_t timestamp) {
+  return fmt::format("{}/{}{}", stream, kLostMarkPrefix, timestamp);
+}
+
+std::string GetEndMarkPath(uint64_t archive_id) { return fmt::format("end-{:016x}", archive_id); }
 
 std::string GetHintPath(PartitionId partition, std::string_view stream) {
   return fmt::format("{}/{}/{}", kHintDirectory, partition, stream);
@@ -54,7 +63,37 @@ std::optional<uint64_t> ParseNumber(const std::string& name) {
   return number;
 }
 
+// Returns the ascending numbers of those `names` that consist of `prefix` and a number.
+std::vector<uint64_t> ParseNumbers(std::span<const std::string> names,
+                                   std::string_view prefix = {}) {
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : names) {
+    uint64_t number = 0;
+    if (name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &number)) {
+      numbers.push_back(number);
+    }
+  }
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+Status DescribeObjectError(const Location& location, std::string_view path, const Status& status) {
+  return MakeError(GetErrorCode(status), "Log archive '{}' has an unreadable object {}: {}",
+                   location.name(), path, GetMessage(status));
+}
+
+Status CheckTimestamp(const ObjectIndex& index, uint64_t expected_timestamp) {
+  if (index.timestamp() == expected_timestamp) return OkStatus();
+  return MakeError(errors::kCorruption, "its timestamp is {}", index.timestamp());
+}
+
 }  // namespace
+
+// No checksum covers a block's format version, so damage can look like another format.
+bool IsLostObjectError(const Status& status) {
+  return HasErrorCode(status, errors::kFileNotFound) || HasErrorCode(status, errors::kCorruption) ||
+         HasErrorCode(status, errors::kUnsupported);
+}
 
 StatusOr<ArchiveFiles> ArchiveFiles::Locate(const io::Environment& environment,
                                             const StorageOptions& options,
@@ -102,9 +141,15 @@ Status ArchiveFiles::ReadOwnerMark(uint64_t cluster_id) const {
 }
 
 StatusOr<Inventory> ArchiveFiles::ReadInventory(std::atomic<size_t>* progress) const {
+  TL_ASSIGN_OR_RETURN(const std::vector<std::string> streams, ListOwnStreams());
+  return ReadStreams(streams, progress);
+}
+
+StatusOr<std::vector<std::string>> ArchiveFiles::ListOwnStreams() const {
   TL_ASSIGN_OR_RETURN(std::vector<std::string> streams, ListStreams());
   std::erase_if(streams, [this](const std::string& name) { return !IsOwnStream(name); });
-  return ReadStreams(streams, progress);
+  std::ranges::sort(streams);
+  return streams;
 }
 
 StatusOr<Inventory> ArchiveFiles::ReadHintedInventory(std::span<const PartitionId> partitions,
@@ -137,26 +182,79 @@ StatusOr<Inventory> ArchiveFiles::ReadStreams(std::span<const std::string> strea
   return Inventory(std::move(runs));
 }
 
-StatusOr<std::vector<Run>> ArchiveFiles::ReadRuns(io::Disk& disk, const std::string& stream) const {
-  TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> periods, ListNumbers(stream));
-  TL_ASSIGN_OR_RETURN(const uint64_t first, FindFirstObject(stream, periods));
-  std::vector<Run> runs;
-  StatusOr<LogObject> object;
-  // The records of a damaged last object count as missing, so only their readers see a gap.
-  for (uint64_t last = 0; last == 0 || HasErrorCode(object.status(), errors::kCorruption);) {
-    TL_ASSIGN_OR_RETURN(last, FindLastObject(stream, periods, last == 0 ? UINT64_MAX : last - 1));
-    if (last == 0) return runs;
-    object = ReadObject(disk, stream, last, std::nullopt);
+StatusOr<ObjectIndex> ArchiveFiles::ReadAdjacentIndex(io::Disk& disk, std::string_view stream,
+                                                      std::span<const uint64_t> periods,
+                                                      std::span<const uint64_t> marked_timestamps,
+                                                      uint64_t timestamp,
+                                                      Direction direction) const {
+  while (true) {
+    TL_ASSIGN_OR_RETURN(timestamp, direction == Direction::kForward
+                                       ? FindFirstObject(stream, periods, timestamp + 1)
+                                       : FindLastObject(stream, periods, timestamp - 1));
+    if (timestamp == 0) return ObjectIndex();
+    if (std::ranges::binary_search(marked_timestamps, timestamp)) {
+      StatusOr<ObjectIndex> index = VerifyObject(disk, stream, timestamp);
+      if (!IsLostObjectError(index.status())) return index;
+    } else {
+      StatusOr<LogObject> object = ReadObject(disk, stream, timestamp, std::nullopt);
+      if (object.ok()) return std::move(object->index);
+      if (!IsLostObjectError(object.status())) return object.status();
+    }
   }
-  TL_RETURN_IF_ERROR(object.status());
-  for (Run run : object->index.runs()) {
+}
+
+StatusOr<std::vector<Run>> ArchiveFiles::ReadRuns(io::Disk& disk, const std::string& stream) const {
+  TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location_.ListDirectory(stream));
+  const std::vector<uint64_t> periods = ParseNumbers(names);
+  const std::vector<uint64_t> marked_timestamps = ParseNumbers(names, kLostMarkPrefix);
+  const auto read_index = [&](uint64_t timestamp, Direction direction) {
+    return ReadAdjacentIndex(disk, stream, periods, marked_timestamps, timestamp, direction);
+  };
+  TL_ASSIGN_OR_RETURN(const uint64_t first, FindFirstObject(stream, periods));
+  // The records of a damaged last object count as missing, so only their readers see a gap.
+  TL_ASSIGN_OR_RETURN(const ObjectIndex last, read_index(UINT64_MAX, Direction::kBackward));
+  std::vector<Run> runs;
+  for (Run run : last.runs()) {
     if (run.last_object_timestamp() < first) continue;
     run.set_stream(stream);
     run.set_has_expired_records(run.first_object_timestamp() < first);
     if (run.has_expired_records()) run.set_start_timestamp(std::max(run.start_timestamp(), first));
     runs.push_back(std::move(run));
   }
+  uint64_t min_timestamp = first;
+  for (const uint64_t timestamp : marked_timestamps) {
+    if (timestamp < min_timestamp || timestamp >= last.timestamp()) continue;
+    // The storage can have been unmounted, or an operator can have restored the object.
+    const Status status = VerifyObject(disk, stream, timestamp).status();
+    if (status.ok()) continue;
+    if (!IsLostObjectError(status)) return status;
+    TL_ASSIGN_OR_RETURN(const ObjectIndex previous, read_index(timestamp, Direction::kBackward));
+    TL_ASSIGN_OR_RETURN(const ObjectIndex next, read_index(timestamp, Direction::kForward));
+    if (next.timestamp() == 0) return status;
+    ExcludeLostRecords(previous, next, runs);
+    min_timestamp = next.timestamp();
+  }
   return runs;
+}
+
+Status ArchiveFiles::WriteEndMark(std::string_view next_location) const {
+  return location_.RunOnWorker([&](io::Disk&) {
+    return location_.WriteFile(GetEndMarkPath(archive_id_), EncodeBlock(next_location));
+  });
+}
+
+StatusOr<std::optional<std::string>> ArchiveFiles::ReadEndMark() const {
+  std::optional<std::string> next_location;
+  TL_RETURN_IF_ERROR(location_.RunOnWorker([&](io::Disk& disk) -> Status {
+    const auto file = disk.OpenFile(location_.GetPath(GetEndMarkPath(archive_id_)),
+                                    io::Disk::OpenMode::kExisting);
+    if (HasErrorCode(file.status(), errors::kFileNotFound)) return OkStatus();
+    TL_RETURN_IF_ERROR(file.status());
+    uint64_t offset = 0;
+    TL_ASSIGN_OR_RETURN(next_location, ReadBlock(**file, offset));
+    return OkStatus();
+  }));
+  return next_location;
 }
 
 Status ArchiveFiles::WritePin(uint64_t timestamp, WallTime end_time) const {
@@ -200,12 +298,17 @@ Status ArchiveFiles::DeleteExpiredObjects(uint64_t cluster_id, uint64_t expiry_t
 
 Status ArchiveFiles::DeleteObjects(io::Disk& disk, const std::string& stream,
                                    uint64_t end_timestamp) const {
-  TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> periods, ListNumbers(stream));
+  TL_ASSIGN_OR_RETURN(const std::vector<std::string> entries, location_.ListDirectory(stream));
+  const std::vector<uint64_t> periods = ParseNumbers(entries);
   if (periods.empty() || periods.front() > end_timestamp / kPeriodLength) return OkStatus();
   TL_ASSIGN_OR_RETURN(const uint64_t last, FindLastObject(stream, periods));
   if (last >= end_timestamp) {
     // Only an earlier object shows an inventory that the log is complete from `end_timestamp` on.
     TL_ASSIGN_OR_RETURN(end_timestamp, FindLastObject(stream, periods, end_timestamp));
+  }
+  for (const uint64_t timestamp : ParseNumbers(entries, kLostMarkPrefix)) {
+    if (timestamp >= end_timestamp) break;
+    TL_RETURN_IF_ERROR(disk.RemoveFile(location_.GetPath(GetLostMarkPath(stream, timestamp))));
   }
   for (const uint64_t period : periods) {
     if (period > end_timestamp / kPeriodLength) return OkStatus();
@@ -254,13 +357,31 @@ StatusOr<LogObject> ArchiveFiles::ReadObject(io::Disk& disk, std::string_view st
   const std::string path = GetObjectPath(stream, timestamp);
   const auto file = disk.OpenFile(location_.GetPath(path), io::Disk::OpenMode::kExisting);
   StatusOr<LogObject> object = file.ok() ? ReadLogObject(**file, partition) : file.status();
-  if (object.ok() && object->index.timestamp() != timestamp) {
-    object = MakeError(errors::kCorruption, "its timestamp is {}", object->index.timestamp());
+  const Status status = object.ok() ? CheckTimestamp(object->index, timestamp) : object.status();
+  if (status.ok()) return object;
+  return DescribeObjectError(location_, path, status);
+}
+
+StatusOr<ObjectIndex> ArchiveFiles::VerifyObject(io::Disk& disk, std::string_view stream,
+                                                 uint64_t timestamp) const {
+  const std::string path = GetObjectPath(stream, timestamp);
+  const auto file = disk.OpenFile(location_.GetPath(path), io::Disk::OpenMode::kExisting);
+  StatusOr<ObjectIndex> index = file.ok() ? VerifyLogObject(**file) : file.status();
+  const Status status = index.ok() ? CheckTimestamp(*index, timestamp) : index.status();
+  if (status.ok()) return index;
+  return DescribeObjectError(location_, path, status);
+}
+
+StatusOr<bool> ArchiveFiles::MarkLostObject(std::string_view stream, uint64_t timestamp) const {
+  TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location_.ListDirectory(stream));
+  TL_ASSIGN_OR_RETURN(const uint64_t first, FindFirstObject(stream, ParseNumbers(names)));
+  // Storage that is not mounted has no first object.
+  if (first == 0 || timestamp < first ||
+      std::ranges::binary_search(ParseNumbers(names, kLostMarkPrefix), timestamp)) {
+    return false;
   }
-  if (object.ok()) return object;
-  return MakeError(GetErrorCode(object.status()),
-                   "Log archive '{}' has an unreadable object {}: {}", location_.name(), path,
-                   GetMessage(object.status()));
+  TL_RETURN_IF_ERROR(location_.WriteFile(GetLostMarkPath(stream, timestamp), "\n"));
+  return true;
 }
 
 StatusOr<std::vector<uint64_t>> ArchiveFiles::ListObjects(std::string_view stream, uint64_t first,
@@ -298,8 +419,7 @@ StatusOr<RecoveryPoint> ArchiveFiles::ReadRecoveryPoint(io::Disk& disk, uint64_t
 }
 
 StatusOr<uint64_t> ArchiveFiles::FindLastRecoveryPoint(uint64_t max_timestamp) const {
-  TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> periods, ListNumbers(kPointDirectory));
-  return FindLastObject(kPointDirectory, periods, max_timestamp);
+  return FindLastObject(kPointDirectory, max_timestamp);
 }
 
 StatusOr<std::vector<std::string>> ArchiveFiles::ListStreams() const {
@@ -314,12 +434,7 @@ StatusOr<std::vector<std::string>> ArchiveFiles::ListStreams() const {
 
 StatusOr<std::vector<uint64_t>> ArchiveFiles::ListNumbers(std::string_view directory) const {
   TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location_.ListDirectory(directory));
-  std::vector<uint64_t> numbers;
-  for (const std::string& name : names) {
-    if (uint64_t number = 0; absl::SimpleAtoi(name, &number)) numbers.push_back(number);
-  }
-  std::ranges::sort(numbers);
-  return numbers;
+  return ParseNumbers(names);
 }
 
 StatusOr<uint64_t> ArchiveFiles::FindFirstObject(std::string_view stream) const {
@@ -328,13 +443,22 @@ StatusOr<uint64_t> ArchiveFiles::FindFirstObject(std::string_view stream) const 
 }
 
 StatusOr<uint64_t> ArchiveFiles::FindFirstObject(std::string_view stream,
-                                                 std::span<const uint64_t> periods) const {
+                                                 std::span<const uint64_t> periods,
+                                                 uint64_t min_timestamp) const {
   for (const uint64_t period : periods) {
+    if (period < min_timestamp / kPeriodLength) continue;
     TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> timestamps,
                         ListNumbers(GetPeriodPath(stream, period)));
-    if (!timestamps.empty()) return timestamps.front();
+    const auto first = std::ranges::lower_bound(timestamps, min_timestamp);
+    if (first != timestamps.end()) return *first;
   }
   return 0;
+}
+
+StatusOr<uint64_t> ArchiveFiles::FindLastObject(std::string_view stream,
+                                                uint64_t max_timestamp) const {
+  TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> periods, ListNumbers(stream));
+  return FindLastObject(stream, periods, max_timestamp);
 }
 
 StatusOr<uint64_t> ArchiveFiles::FindLastObject(std::string_view stream,

@@ -18,6 +18,9 @@
 
 namespace twinleaf::archive {
 
+// Returns whether `status`, from reading an object, says that the object is absent or damaged.
+bool IsLostObjectError(const Status& status);
+
 // The files of one activation of the log archive. Other activations can share the location.
 class ArchiveFiles {
  public:
@@ -26,6 +29,7 @@ class ArchiveFiles {
                                        const StorageOptions& options, const Settings& settings);
 
   const Location& location() const { return location_; }
+  uint64_t archive_id() const { return archive_id_; }
   std::string MakeStreamName(uint64_t random_id) const;
 
   // These suspend the fiber.
@@ -40,10 +44,16 @@ class ArchiveFiles {
   // not depend on the size of the archive. The result can lack runs.
   StatusOr<Inventory> ReadHintedInventory(std::span<const PartitionId> partitions,
                                           std::vector<std::string> streams = {}) const;
+  // Returns the sorted names of this activation's streams.
+  StatusOr<std::vector<std::string>> ListOwnStreams() const;
   // Deletes the objects and recovery points below `expiry_timestamp`, also those of other
   // activations. It keeps those that a pin needs at `now`, and the log above `replay_start`.
   Status DeleteExpiredObjects(uint64_t cluster_id, uint64_t expiry_timestamp, uint64_t replay_start,
                               WallTime now) const;
+  // Records that this activation has ended, and where the log continues, if it does.
+  Status WriteEndMark(std::string_view next_location) const;
+  // Returns that location, or nothing if the activation has no such mark.
+  StatusOr<std::optional<std::string>> ReadEndMark() const;
   // Pins the files from `timestamp` on, until `end_time`.
   Status WritePin(uint64_t timestamp, WallTime end_time) const;
 
@@ -55,11 +65,19 @@ class ArchiveFiles {
                      std::string_view object) const;
   StatusOr<LogObject> ReadObject(io::Disk& disk, std::string_view stream, uint64_t timestamp,
                                  std::optional<PartitionId> partition) const;
+  // Reads the whole object, and returns its index.
+  StatusOr<ObjectIndex> VerifyObject(io::Disk& disk, std::string_view stream,
+                                     uint64_t timestamp) const;
+  // Makes inventories omit the object's records for as long as it is unreadable. Returns false if
+  // it is marked already, or has expired.
+  StatusOr<bool> MarkLostObject(std::string_view stream, uint64_t timestamp) const;
   // Returns the ascending timestamps of the objects from `first` to `last`, inclusive.
   StatusOr<std::vector<uint64_t>> ListObjects(std::string_view stream, uint64_t first,
                                               uint64_t last) const;
   // Returns the timestamp of the first object that has not expired, or zero.
   StatusOr<uint64_t> FindFirstObject(std::string_view stream) const;
+  // Returns the highest timestamp of an object that is at most `max_timestamp`, or zero.
+  StatusOr<uint64_t> FindLastObject(std::string_view stream, uint64_t max_timestamp) const;
 
   // A hint says that a stream has records of a partition. Losing one costs only time.
   Status WriteHint(PartitionId partition, std::string_view stream) const;
@@ -88,10 +106,17 @@ class ArchiveFiles {
   // Returns the entries of a directory whose names are numbers.
   StatusOr<std::vector<uint64_t>> ListNumbers(std::string_view directory) const;
   // These return the timestamp of an object in the ascending `periods`, or zero if there is none.
-  StatusOr<uint64_t> FindFirstObject(std::string_view stream,
-                                     std::span<const uint64_t> periods) const;
+  StatusOr<uint64_t> FindFirstObject(std::string_view stream, std::span<const uint64_t> periods,
+                                     uint64_t min_timestamp = 0) const;
   StatusOr<uint64_t> FindLastObject(std::string_view stream, std::span<const uint64_t> periods,
                                     uint64_t max_timestamp = UINT64_MAX) const;
+  // Returns the index of the nearest readable object before or after `timestamp`, or an empty one.
+  // It reads the sections only of the objects in `marked_timestamps`.
+  enum class Direction : uint8_t { kBackward, kForward };
+  StatusOr<ObjectIndex> ReadAdjacentIndex(io::Disk& disk, std::string_view stream,
+                                          std::span<const uint64_t> periods,
+                                          std::span<const uint64_t> marked_timestamps,
+                                          uint64_t timestamp, Direction direction) const;
   StatusOr<std::vector<Run>> ReadRuns(io::Disk& disk, const std::string& stream) const;
 
   Location location_;

@@ -12,11 +12,12 @@ constexpr uint64_t kMarginMicroseconds = 10'000'000;
 
 }  // namespace
 
-ArchivePin::ArchivePin(const io::Environment& environment, io::FiberGroup& fibers,
-                       const ArchiveFiles& files, uint64_t timestamp)
+ArchivePin::ArchivePin(const io::Environment& environment, const topology::ControlClient& control,
+                       io::FiberGroup& fibers, const ArchiveFiles& files, uint64_t timestamp)
     : renewal_timer_(environment.loop) {
-  const auto renew = [clock = environment.clock, &fibers, files, timestamp] {
-    fibers.Start([files, timestamp, end_time = clock->GetWallTime() + kLeaseDuration] {
+  const auto renew = [clock = environment.clock, &control, &fibers, files, timestamp] {
+    const WallTime end_time = control.CorrectWallTime(clock->GetWallTime()) + kLeaseDuration;
+    fibers.Start([files, timestamp, end_time] {
       files.WritePin(timestamp - kMarginMicroseconds, end_time).IgnoreError();
     });
   };

@@ -5,6 +5,7 @@
 
 #include "archive/archive_files.h"
 #include "io/fiber.h"
+#include "topology/control_client.h"
 
 namespace twinleaf::archive {
 
@@ -13,8 +14,8 @@ namespace twinleaf::archive {
 class ArchivePin {
  public:
   // `fibers` runs the writes, which can outlast this object.
-  ArchivePin(const io::Environment& environment, io::FiberGroup& fibers, const ArchiveFiles& files,
-             uint64_t timestamp);
+  ArchivePin(const io::Environment& environment, const topology::ControlClient& control,
+             io::FiberGroup& fibers, const ArchiveFiles& files, uint64_t timestamp);
 
  private:
   io::Timer renewal_timer_;

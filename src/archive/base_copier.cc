@@ -87,7 +87,7 @@ Status RenewBaseCopy(const ShardResources& resources, const ArchiveFiles& files,
   if (!is_primary(id)) return OkStatus();
   const BaseCopy copy{id, resources.control->GetMap()->GetPartition(id).loss_epoch(),
                       resources.log->GetCommittedPosition(id),
-                      CountMicroseconds(resources.environment.clock->GetWallTime())};
+                      ReadWallTime(*resources.environment.clock, *resources.control)};
   if (!resources.log->HasLease(id) || copy.position.epoch < copy.timeline ||
       HasPartialRow(resources.store->GetMetadata(id))) {
     return MakeError(errors::kRetryable, "partition {} cannot be copied now", id);

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "archive/settings.h"
+
 namespace twinleaf::archive {
 
 Inventory::Inventory(std::vector<Run> runs) {
@@ -58,13 +60,31 @@ const LogRange* Inventory::FindContinuation(PartitionId partition, uint64_t time
   return nullptr;
 }
 
+std::vector<LogGap> Inventory::ListGaps(PartitionId partition, Duration min_age) const {
+  const std::span<const LogRange> ranges = GetRanges(partition);
+  std::vector<LogGap> gaps;
+  for (size_t i = 1; i < ranges.size(); ++i) {
+    const Run& next = ranges[i].runs.front();
+    const uint64_t end_timestamp = ranges.back().closed_timestamp;
+    const uint64_t age = end_timestamp - std::min(end_timestamp, ranges[i].start_timestamp);
+    if (ranges[i - 1].timeline == next.timeline() && !next.has_expired_records() &&
+        age >= CountMicroseconds(min_age)) {
+      gaps.push_back(
+          {partition, next.timeline(), ranges[i - 1].last_lsn + 1, next.first_lsn() - 1});
+    }
+  }
+  return gaps;
+}
+
 std::vector<TimestampRange> Inventory::ListCompleteRanges(uint32_t partition_count) const {
   std::vector<TimestampRange> result = {{0, UINT64_MAX}};
   for (PartitionId partition = 0; partition < partition_count; ++partition) {
     for (const TimestampRange& common : std::exchange(result, {})) {
       for (const LogRange& range : GetRanges(partition)) {
-        const TimestampRange overlap{std::max(common.start, range.start_timestamp),
-                                     std::min(common.end, range.closed_timestamp)};
+        const TimestampRange overlap{
+            std::max(common.start, range.start_timestamp),
+            std::min(common.end, range.closed_timestamp),
+            common.end <= range.closed_timestamp ? common.end_wall_time : range.closed_wall_time};
         if (overlap.start <= overlap.end) result.push_back(overlap);
       }
     }

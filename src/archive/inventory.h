@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_ARCHIVE_INVENTORY_H_
 #define TWINLEAF_ARCHIVE_INVENTORY_H_
 
+#include <compare>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -8,6 +9,7 @@
 
 #include "archive/archive.pb.h"
 #include "base/identifiers.h"
+#include "base/time.h"
 
 namespace twinleaf::archive {
 
@@ -27,6 +29,17 @@ struct TimestampRange {
 
   uint64_t start = 0;
   uint64_t end = 0;
+  uint64_t end_wall_time = 0;
+};
+
+// Consecutive records that the archive lacks between two ranges of one timeline.
+struct LogGap {
+  auto operator<=>(const LogGap&) const = default;
+
+  PartitionId partition = 0;
+  uint64_t timeline = 0;
+  Lsn first_lsn = 0;
+  Lsn last_lsn = 0;
 };
 
 // What an archive holds at one moment.
@@ -43,6 +56,9 @@ class Inventory {
   // and can still grow, or null. No object with a later record may be at or below `timestamp`.
   const LogRange* FindContinuation(PartitionId partition, uint64_t timeline, Lsn lsn,
                                    uint64_t timestamp) const;
+
+  // Returns the gaps of `partition` that its log has passed by at least `min_age`.
+  std::vector<LogGap> ListGaps(PartitionId partition, Duration min_age = {}) const;
 
   // Returns the ascending ranges in which none of the partitions has a gap.
   std::vector<TimestampRange> ListCompleteRanges(uint32_t partition_count) const;

@@ -33,6 +33,14 @@ StatusOr<std::string> ReadVerifiedBytes(io::File& file, uint64_t offset, uint64_
   return MakeError(errors::kCorruption, "the bytes at offset {} fail their checksum", offset);
 }
 
+// Advances `offset` to the first section.
+StatusOr<ObjectIndex> ReadIndex(io::File& file, uint64_t& offset) {
+  TL_ASSIGN_OR_RETURN(const std::string bytes, ReadBlock(file, offset));
+  ObjectIndex index;
+  if (index.ParseFromString(bytes)) return index;
+  return MakeError(errors::kCorruption, "its index is malformed");
+}
+
 }  // namespace
 
 std::string EncodeBlock(std::string_view bytes) {
@@ -122,11 +130,8 @@ void StreamEncoder::ExtendRun(const BufferedSection& section) {
 
 StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition) {
   uint64_t end_offset = 0;
-  TL_ASSIGN_OR_RETURN(const std::string index, ReadBlock(file, end_offset));
   LogObject object;
-  if (!object.index.ParseFromString(index)) {
-    return MakeError(errors::kCorruption, "its index is malformed");
-  }
+  TL_ASSIGN_OR_RETURN(object.index, ReadIndex(file, end_offset));
   for (const ObjectIndex::Section& entry : object.index.sections()) {
     uint64_t offset = std::exchange(end_offset, end_offset + entry.stored_size());
     if (entry.partition() != partition) continue;
@@ -135,6 +140,15 @@ StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> par
         {entry.timeline(), entry.epoch(), entry.first_lsn(), std::move(records)});
   }
   return object;
+}
+
+StatusOr<ObjectIndex> VerifyLogObject(io::File& file) {
+  uint64_t offset = 0;
+  TL_ASSIGN_OR_RETURN(ObjectIndex index, ReadIndex(file, offset));
+  for (int i = 0; i < index.sections_size(); ++i) {
+    TL_RETURN_IF_ERROR(ReadBlock(file, offset).status());
+  }
+  return index;
 }
 
 Status WriteBlock(std::string_view bytes, io::File& file, uint64_t& offset) {

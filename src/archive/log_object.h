@@ -63,6 +63,9 @@ struct LogObject {
 // errors::kCorruption for damage, and errors::kUnsupported for another format version. Blocks.
 StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition);
 
+// Returns the index of `file`, and fails like ReadLogObject() if any of its sections does. Blocks.
+StatusOr<ObjectIndex> VerifyLogObject(io::File& file);
+
 // Returns `bytes` as a compressed block with a format version and a checksum.
 std::string EncodeBlock(std::string_view bytes);
 

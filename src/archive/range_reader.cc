@@ -20,7 +20,7 @@ StatusOr<bool> RangeReader::Next() {
     }
     payload_ = unread_records_.ReadString();
     const Lsn lsn = first_unread_lsn_++;
-    if (!unread_records_.ok() || (lsn_ != 0 && lsn > lsn_ + 1)) return MakeMissingObjectError();
+    if (!unread_records_.ok() || (lsn_ != 0 && lsn > lsn_ + 1)) return ReportMissingObject();
     if (lsn <= lsn_) continue;
     lsn_ = lsn;
     return true;
@@ -51,15 +51,21 @@ StatusOr<bool> RangeReader::ReadNextObjects() {
   objects_.resize(std::min(unread_timestamps_.size(), read_ahead_count_));
   TL_RETURN_IF_ERROR(
       files_.location().RunOnWorkers(objects_.size(), [&](io::Disk& disk, size_t i) -> Status {
-        TL_ASSIGN_OR_RETURN(objects_[i], files_.ReadObject(disk, run.stream(),
-                                                           unread_timestamps_[i], run.partition()));
+        const uint64_t timestamp = unread_timestamps_[i];
+        StatusOr<LogObject> object =
+            files_.ReadObject(disk, run.stream(), timestamp, run.partition());
+        if (IsLostObjectError(object.status())) {
+          files_.MarkLostObject(run.stream(), timestamp).IgnoreError();
+        }
+        TL_ASSIGN_OR_RETURN(objects_[i], std::move(object));
         return OkStatus();
       }));
   size_t size = 1;
   for (LogObject& object : objects_) {
     for (const LogObject::Section& section : object.sections) size += section.records.size();
-    if (object.index.previous_timestamp() > max_previous_timestamp_)
-      return MakeMissingObjectError();
+    if (object.index.previous_timestamp() > max_previous_timestamp_) {
+      return ReportMissingObject(object.index.previous_timestamp());
+    }
     max_previous_timestamp_ = object.index.timestamp();
     unread_timestamps_.pop_front();
     std::erase_if(object.sections, [&](const LogObject::Section& section) {
@@ -78,17 +84,22 @@ Status RangeReader::OpenRun(const Run& run) {
   const uint64_t last = run.last_object_timestamp();
   if (first > last) return OkStatus();
   max_previous_timestamp_ = first - 1;
-  return files_.location().RunOnWorker([&](io::Disk&) -> Status {
+  TL_RETURN_IF_ERROR(files_.location().RunOnWorker([&](io::Disk&) -> Status {
     TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> timestamps,
                         files_.ListObjects(run.stream(), first, last));
-    if (timestamps.empty() || timestamps.back() != last) return MakeMissingObjectError();
     unread_timestamps_.assign(timestamps.begin(), timestamps.end());
     return OkStatus();
-  });
+  }));
+  const bool is_complete = !unread_timestamps_.empty() && unread_timestamps_.back() == last;
+  return is_complete ? OkStatus() : ReportMissingObject(last);
 }
 
-Status RangeReader::MakeMissingObjectError() const {
+Status RangeReader::ReportMissingObject(uint64_t timestamp) const {
   const Run& run = runs_[opened_run_count_ - 1];
+  const auto mark_object = [&](io::Disk&) {
+    return files_.MarkLostObject(run.stream(), timestamp).status();
+  };
+  if (timestamp != 0) files_.location().RunOnWorker(mark_object).IgnoreError();
   return MakeError(errors::kCorruption,
                    "Log archive '{}' lacks an object of {} that partition {} needs",
                    files_.location().name(), run.stream(), run.partition());

@@ -21,7 +21,7 @@ class RangeReader {
       : files_(files), runs_(std::move(runs)), start_timestamp_(start_timestamp) {}
 
   // Moves to the next record, or returns false at the end. Fails with errors::kCorruption instead
-  // of passing over a missing or damaged object.
+  // of passing over a missing or damaged object, which it marks as lost if it has write access.
   StatusOr<bool> Next();
 
   LogPosition position() const { return {epoch_, lsn_}; }
@@ -36,7 +36,8 @@ class RangeReader {
   StatusOr<bool> ReadNextObjects();
   Status OpenRun(const Run& run);
 
-  Status MakeMissingObjectError() const;
+  // Marks the object of the last opened run as lost if `timestamp` is not zero.
+  Status ReportMissingObject(uint64_t timestamp = 0) const;
 
   const ArchiveFiles& files_;
   const std::vector<Run> runs_;

@@ -53,6 +53,16 @@ StatusOr<std::optional<RecoveryPoint>> FindRecoveryPoint(const ArchiveFiles& fil
   return point;
 }
 
+StatusOr<uint64_t> EstimateWallTime(const ArchiveFiles& files, uint64_t timestamp) {
+  // The first timestamp of the archive can precede its first point.
+  for (const uint64_t max_timestamp : {timestamp, timestamp + CountMicroseconds(kMaxClockSkew)}) {
+    TL_ASSIGN_OR_RETURN(const std::optional<RecoveryPoint> point,
+                        FindRecoveryPoint(files, max_timestamp));
+    if (point) return point->wall_time() + timestamp - point->timestamp();
+  }
+  return timestamp;
+}
+
 StatusOr<topology::CatalogState> ReadCatalog(const ArchiveFiles& files,
                                              const RecoveryPoint& point) {
   topology::CatalogState catalog;

@@ -30,6 +30,9 @@ class RecoveryPointWriter {
 StatusOr<std::optional<RecoveryPoint>> FindRecoveryPoint(const ArchiveFiles& files,
                                                          uint64_t max_timestamp = UINT64_MAX);
 
+// Returns the wall time of a commit `timestamp` by a nearby point, or `timestamp` if there is none.
+StatusOr<uint64_t> EstimateWallTime(const ArchiveFiles& files, uint64_t timestamp);
+
 StatusOr<topology::CatalogState> ReadCatalog(const ArchiveFiles& files, const RecoveryPoint& point);
 
 }  // namespace twinleaf::archive

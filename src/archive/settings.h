@@ -6,13 +6,15 @@
 
 #include "archive/archive.pb.h"
 #include "base/time.h"
+#include "io/clock.h"
 #include "topology/cluster_map.pb.h"
+#include "topology/control_client.h"
 
 namespace twinleaf::archive {
 
 inline constexpr uint64_t kDefaultExpirySeconds = uint64_t{7} * 24 * 3600;
 
-// If the wall clocks of two primaries of a partition differ by more, the archive can get a gap.
+// A reader that looks for the records of a wall time starts this much earlier.
 inline constexpr Duration kMaxClockSkew = std::chrono::seconds(10);
 
 // Returns the defaults if `catalog` has no valid entry.
@@ -29,6 +31,11 @@ constexpr uint64_t CountMicroseconds(Duration duration) {
 }
 constexpr uint64_t CountMicroseconds(WallTime time) {
   return time.time_since_epoch() / std::chrono::microseconds(1);
+}
+
+// Returns the microseconds since 1970 by the majority of the nodes' clocks.
+inline uint64_t ReadWallTime(const io::Clock& clock, const topology::ControlClient& control) {
+  return CountMicroseconds(control.CorrectWallTime(clock.GetWallTime()));
 }
 
 // Returns the timestamp below which objects have expired at the time `now`.

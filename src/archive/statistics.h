@@ -8,7 +8,7 @@ namespace twinleaf::archive {
 
 // Of one leaf thread's archiver. Any thread may read them.
 struct Statistics {
-  // The age of the lowest closed timestamp that it has archived for its partitions.
+  // The age of the oldest of the last close records that it has archived for its partitions.
   std::atomic<uint64_t> lag_microseconds = 0;
   std::atomic<uint64_t> written_byte_count = 0;
   std::atomic<uint64_t> failure_count = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "archive/settings.h"
@@ -13,8 +14,6 @@
 namespace twinleaf::archive {
 namespace {
 
-// Before compression. A single record can exceed it.
-constexpr size_t kObjectSize = size_t{8} << 20;
 // One of this many objects omits the runs whose objects have been deleted.
 constexpr uint64_t kObjectsPerRunCleanup = 600;
 
@@ -31,10 +30,11 @@ void StreamWriter::UpdatePartitions() {
     const auto entry = partitions_.find(id);
     if (entry != partitions_.end() && entry->second.timeline == partition.loss_epoch()) {
       entry->second.is_primary = is_primary;
+      entry->second.was_demoted |= !is_primary;
     } else if (is_primary) {
       partitions_[id] = {
           .timeline = partition.loss_epoch(),
-          .closed_timestamp = CountMicroseconds(resources_.environment.clock->GetWallTime()),
+          .archived_wall_time = ReadWallTime(*resources_.environment.clock, *resources_.control),
           .closed_wall_time = start_wall_time_};
     } else {
       partitions_.erase(id);
@@ -63,12 +63,22 @@ Status StreamWriter::ArchiveNewRecords(const ArchiveFiles& files) {
   return WriteHints(files);
 }
 
-uint64_t StreamWriter::GetArchivedTimestamp() const {
-  uint64_t timestamp = UINT64_MAX;
+bool StreamWriter::HasPrimary() const {
+  return std::ranges::any_of(partitions_,
+                             [](const auto& entry) { return entry.second.is_primary; });
+}
+
+bool StreamWriter::HasFormerPrimary() const {
+  return std::ranges::any_of(partitions_,
+                             [](const auto& entry) { return !entry.second.is_primary; });
+}
+
+uint64_t StreamWriter::GetArchivedWallTime() const {
+  uint64_t wall_time = UINT64_MAX;
   for (const auto& [id, progress] : partitions_) {
-    timestamp = std::min(timestamp, progress.closed_timestamp);
+    wall_time = std::min(wall_time, progress.archived_wall_time);
   }
-  return timestamp;
+  return wall_time;
 }
 
 Status StreamWriter::ResumePartitions(const ArchiveFiles& files) {
@@ -85,8 +95,11 @@ Status StreamWriter::ResumePartitions(const ArchiveFiles& files) {
       if (inventory.GetRanges(id).empty()) continue;
       const LogRange& range = inventory.GetRanges(id).back();
       if (range.timeline == progress.timeline) progress.read_lsn = range.last_lsn;
-      progress.closed_timestamp = std::max(start_wall_time_, range.closed_timestamp);
       progress.closed_wall_time = std::max(start_wall_time_, range.closed_wall_time);
+      progress.archived_wall_time = progress.closed_wall_time;
+      if (progress.was_demoted) {
+        std::ranges::copy(inventory.ListGaps(id), std::back_inserter(fillable_gaps_));
+      }
     }
     OpenReader();
   }
@@ -96,6 +109,11 @@ Status StreamWriter::ResumePartitions(const ArchiveFiles& files) {
 StatusOr<Inventory> StreamWriter::ReadInventory(const ArchiveFiles& files,
                                                 std::span<const PartitionId> partitions) const {
   TL_RETURN_IF_ERROR(files.CheckOwner(resources_.control->GetMap()->state().cluster_id()));
+  // The hints of a successor's base copy do not lead to the records before a gap.
+  const auto was_demoted = [&](PartitionId id) {
+    return partitions_.contains(id) && partitions_.at(id).was_demoted;
+  };
+  if (std::ranges::any_of(partitions, was_demoted)) return files.ReadInventory();
   TL_ASSIGN_OR_RETURN(Inventory inventory, files.ReadHintedInventory(partitions));
   const auto is_unknown = [&](PartitionId id) { return inventory.GetRanges(id).empty(); };
   if (std::ranges::any_of(partitions, is_unknown)) return files.ReadInventory();
@@ -139,7 +157,7 @@ void StreamWriter::AddRecord(const storage::CommittedRecord& record) {
 
 Status StreamWriter::WriteObject(const ArchiveFiles& files) {
   if (unwritten_object_.empty() && encoder_.buffered_size() == 0) return OkStatus();
-  const uint64_t now = CountMicroseconds(resources_.environment.clock->GetWallTime());
+  const uint64_t now = ReadWallTime(*resources_.environment.clock, *resources_.control);
   const topology::ClusterMapPointer map = resources_.control->GetMap();
   const topology::ChangeLogState state = topology::ReadChangeLogState(map->state().catalog());
   const std::string stream = files.MakeStreamName(stream_id_);
@@ -160,8 +178,7 @@ Status StreamWriter::WriteObject(const ArchiveFiles& files) {
         run.closed_timestamp() == 0) {
       continue;
     }
-    entry->second.closed_timestamp = run.closed_timestamp();
-    entry->second.closed_wall_time = run.closed_wall_time();
+    entry->second.archived_wall_time = entry->second.closed_wall_time = run.closed_wall_time();
   }
   return OkStatus();
 }

@@ -18,6 +18,9 @@
 
 namespace twinleaf::archive {
 
+// Of an object's records, before compression. A single record can exceed it.
+inline constexpr size_t kObjectSize = size_t{8} << 20;
+
 // What one leaf thread lends to its archiver. None of the pointers is owned or null.
 struct ShardResources {
   io::Environment environment;
@@ -47,12 +50,18 @@ class StreamWriter {
   // Returns whether it has stored records after a gap since the last call.
   bool TakeGap() { return std::exchange(has_stored_gap_, false); }
 
+  // Returns the gaps that it has seen since the last call, and that this thread's log may fill.
+  std::vector<LogGap> TakeFillableGaps() { return std::exchange(fillable_gaps_, {}); }
+  bool HasPrimary() const;
+  // Returns whether a former primary still has records to archive.
+  bool HasFormerPrimary() const;
+
   uint64_t stream_id() const { return stream_id_; }
   bool IsPrimary(PartitionId id) const {
     return partitions_.contains(id) && partitions_.at(id).is_primary;
   }
-  // Returns the lowest archived timestamp of its partitions, or the maximum if it has none.
-  uint64_t GetArchivedTimestamp() const;
+  // Returns the wall time up to which all its partitions are archived, or the maximum without any.
+  uint64_t GetArchivedWallTime() const;
 
  private:
   struct Progress {
@@ -60,9 +69,12 @@ class StreamWriter {
     // A former primary archives the rest of its records, which its successor may lack.
     bool is_primary = true;
     bool is_resumed = false;
+    // Then a successor can have archived later records before this writer has resumed.
+    bool was_demoted = false;
     bool has_hint = false;
     Lsn read_lsn = 0;
-    uint64_t closed_timestamp = 0;
+    // The first is for the lag, and is the time of the promotion until the writer has resumed.
+    uint64_t archived_wall_time = 0;
     uint64_t closed_wall_time = 0;
   };
 
@@ -85,6 +97,7 @@ class StreamWriter {
   StreamEncoder encoder_;
   std::string unwritten_object_;
   uint64_t object_count_ = 0;
+  std::vector<LogGap> fillable_gaps_;
   bool has_unwritten_gap_ = false;
   bool has_stored_gap_ = false;
 };

@@ -24,7 +24,9 @@ class ReplicatedShard final : public Shard {
 
   void NotifyWhenIdle(Task callback) override {
     loop_->Post([this, callback = std::move(callback)]() mutable {
-      engine_.NotifyWhenIdle(std::move(callback));
+      engine_.NotifyWhenIdle([this, callback = std::move(callback)]() mutable {
+        archiver_.NotifyWhenFlushed(std::move(callback));
+      });
     });
   }
 

@@ -144,7 +144,7 @@ class Agent final : public ControlAgent {
       stalled_tick_count_ = std::max(stalled_tick_count_, client->CountStalledTicks());
       client->SetHasMaster(!link_.IsMasterLost());
       client->SetConfirmationTime(link_.confirmation_time());
-      client->SetRemoteClock(link_.remote_clock());
+      client->SetRemoteClocks(link_.remote_clock(), link_.cluster_clock());
       progress.push_back(client->TakeProgress());
     }
     health_monitor_.AddShardProgress(progress);

@@ -99,6 +99,11 @@ void MasterHost::HandleHeartbeat(master::Requester sender, const master::Heartbe
     reply.set_peer_wall_time_microseconds(peer_time->time_since_epoch() /
                                           std::chrono::microseconds(1));
   }
+  if (const std::optional<WallTime> median_time =
+          peer_clocks_.GetClusterMedianTime(environment_.clock->GetWallTime(), now)) {
+    reply.set_median_wall_time_microseconds(median_time->time_since_epoch() /
+                                            std::chrono::microseconds(1));
+  }
   if (master_) master_->HandleHeartbeat(sender, heartbeat, reply);
   master::SendMessage(*transport_, sender.node_id, message);
 }

@@ -73,6 +73,7 @@ void MasterLink::HandleHeartbeatReply(NodeId sender_id, const master::HeartbeatR
     clock_monitor_.AddSample(WallTime(microseconds(reply.wall_time_microseconds())),
                              environment_.clock->GetWallTime(), round_trip);
     UpdateRemoteClock(reply);
+    UpdateClusterClock(reply, round_trip);
     link_monitor_.AddRoundTrip(sender_id, round_trip);
     if (reply.map_version() <= distributor_->map()->version()) confirmation_time_ = send_time;
   }
@@ -91,6 +92,15 @@ void MasterLink::UpdateRemoteClock(const master::HeartbeatReply& reply) {
     return;
   }
   remote_clock_ = {WallTime(microseconds(time)), environment_.clock->GetMonotonicTime()};
+}
+
+void MasterLink::UpdateClusterClock(const master::HeartbeatReply& reply, Duration round_trip) {
+  if (!reply.has_median_wall_time_microseconds()) return;
+  const MonotonicTime now = environment_.clock->GetMonotonicTime();
+  cluster_clock_ = {.median = {WallTime(microseconds(reply.median_wall_time_microseconds())), now},
+                    .round_trip = round_trip};
+  if (master_id_ == transport_->GetLocalEndpoint().node_id) return;
+  cluster_clock_->master = {WallTime(microseconds(reply.wall_time_microseconds())), now};
 }
 
 void MasterLink::HandleChangeReply(NodeId sender_id, const master::ChangeReply& reply) {

@@ -53,6 +53,7 @@ class MasterLink {
   MonotonicTime confirmation_time() const { return confirmation_time_; }
   // The time that the master last reported, unless no clock but this node's has contributed to it.
   const std::optional<RemoteClockReading>& remote_clock() const { return remote_clock_; }
+  const std::optional<ClusterClockReading>& cluster_clock() const { return cluster_clock_; }
   const ClockMonitor& clock_monitor() const { return clock_monitor_; }
   const LinkMonitor& link_monitor() const { return link_monitor_; }
 
@@ -72,6 +73,7 @@ class MasterLink {
   };
 
   void UpdateRemoteClock(const master::HeartbeatReply& reply);
+  void UpdateClusterClock(const master::HeartbeatReply& reply, Duration round_trip);
   bool IsMasterExpected() const;
   void SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartbeat);
   void DialJoinAddresses(const master::Heartbeat& heartbeat, bool is_wide);
@@ -99,6 +101,7 @@ class MasterLink {
   const MonotonicTime boot_time_ = environment_.clock->GetMonotonicTime();
   ClockMonitor clock_monitor_;
   std::optional<RemoteClockReading> remote_clock_;
+  std::optional<ClusterClockReading> cluster_clock_;
   LinkMonitor link_monitor_;
   std::string last_refusal_;
   uint64_t next_request_id_;

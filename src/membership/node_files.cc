@@ -5,6 +5,7 @@
 #include "consensus/replicated_register.h"
 #include "consensus/state_file.h"
 #include "membership/migrations/unversioned_directory.h"
+#include "topology/default_settings.h"
 
 namespace twinleaf::membership {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 using topology::Node;
 
 constexpr uint32_t kMaxPartitionCount = 65'536;
-constexpr uint32_t kDefaultSpareDelaySeconds = 10;
 
 std::string_view GetRoleName(Node::Role role) {
   return role == Node::LEAF ? "a leaf" : "an aggregator";
@@ -64,7 +64,7 @@ Status InitializeCluster(io::Disk& disk, std::mt19937_64& random, const std::str
   state.add_nodes()->set_id(identity.node_id());
   for (uint32_t id = 0; id < options.partition_count; ++id) state.add_partitions();
   state.mutable_settings()->set_initial_leaf_count(options.initial_leaf_count);
-  state.mutable_settings()->set_spare_delay_seconds(kDefaultSpareDelaySeconds);
+  state.mutable_settings()->set_spare_delay_seconds(topology::kDefaultSpareDelaySeconds);
   state.mutable_catalog()->set_version(1);
   state.mutable_catalog()->mutable_entries()->insert(options.catalog_entries.begin(),
                                                      options.catalog_entries.end());

@@ -8,8 +8,29 @@ namespace twinleaf::membership {
 namespace {
 
 constexpr Duration kMaxReadingAge = std::chrono::seconds(5);
+// Beyond the round trip. It covers the delay of the heartbeats from which the median stems.
+constexpr Duration kMaxClockDeviation = std::chrono::milliseconds(250);
+// It outlasts an election.
+constexpr Duration kMaxClusterReadingAge = std::chrono::seconds(30);
 
 }  // namespace
+
+WallTime ClusterClockReading::CorrectWallTime(WallTime local_time, MonotonicTime now) const {
+  const auto is_confirmed_by = [&](const RemoteClockReading& reading) {
+    return std::chrono::abs(reading.GetWallTime(now) - local_time) <=
+           kMaxClockDeviation + round_trip;
+  };
+  // Delayed heartbeats lower the median, so the master's clock can confirm the local one too.
+  if (is_confirmed_by(median) || (master && is_confirmed_by(*master))) return local_time;
+  return now - median.arrival_time > kMaxClusterReadingAge ? local_time : median.GetWallTime(now);
+}
+
+std::optional<WallTime> PeerClocks::GetClusterMedianTime(WallTime local_time,
+                                                         MonotonicTime now) const {
+  if (!middle_readings_) return std::nullopt;
+  return std::clamp(local_time, middle_readings_->first.GetWallTime(now),
+                    middle_readings_->second.GetWallTime(now));
+}
 
 void PeerClocks::AddReading(NodeId node_id, RemoteClockReading reading) {
   if (node_id != local_id_) readings_[node_id] = reading;
@@ -20,6 +41,7 @@ void PeerClocks::UpdateMedian(const topology::ClusterMap& map, MonotonicTime now
     return now - entry.second.arrival_time > kMaxReadingAge;
   });
   median_.reset();
+  middle_readings_.reset();
   const topology::Node* local_node = map.FindNode(local_id_);
   if (local_node == nullptr) return;
   std::vector<WallTime> same_domain_times;
@@ -29,6 +51,12 @@ void PeerClocks::UpdateMedian(const topology::ClusterMap& map, MonotonicTime now
     if (node == nullptr) continue;
     const bool is_same_domain = node->failure_domain() == local_node->failure_domain();
     (is_same_domain ? same_domain_times : other_domain_times).push_back(reading.GetWallTime(now));
+  }
+  std::vector<WallTime> all_times = same_domain_times;
+  all_times.insert(all_times.end(), other_domain_times.begin(), other_domain_times.end());
+  std::ranges::sort(all_times);
+  if (const size_t index = (all_times.size() + 1) / 2; all_times.size() >= 2) {
+    middle_readings_ = {{all_times[index - 1], now}, {all_times[index], now}};
   }
   std::vector<WallTime>& times =
       other_domain_times.empty() ? same_domain_times : other_domain_times;

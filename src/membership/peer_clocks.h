@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "base/identifiers.h"
 #include "base/time.h"
@@ -22,6 +23,16 @@ struct RemoteClockReading {
   MonotonicTime arrival_time;
 };
 
+// What the master has reported about the wall clocks of the cluster.
+struct ClusterClockReading {
+  // See ControlClient::CorrectWallTime().
+  WallTime CorrectWallTime(WallTime local_time, MonotonicTime now) const;
+
+  RemoteClockReading median;
+  std::optional<RemoteClockReading> master;  // Nothing on the master itself.
+  Duration round_trip{};
+};
+
 // The wall clocks that the heartbeats of other nodes have reported to this one. Performs no I/O and
 // reads no clock.
 class PeerClocks {
@@ -39,10 +50,15 @@ class PeerClocks {
     return median_ ? std::optional(median_->GetWallTime(now)) : std::nullopt;
   }
 
+  // Returns the median of `local_time` and the readings, or nothing if two clocks would decide it.
+  std::optional<WallTime> GetClusterMedianTime(WallTime local_time, MonotonicTime now) const;
+
  private:
   const NodeId local_id_;
   std::map<NodeId, RemoteClockReading> readings_;
   std::optional<RemoteClockReading> median_;
+  // The two readings between which the median with the local clock lies.
+  std::optional<std::pair<RemoteClockReading, RemoteClockReading>> middle_readings_;
 };
 
 }  // namespace twinleaf::membership

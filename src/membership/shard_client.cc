@@ -38,6 +38,12 @@ std::optional<WallTime> ShardClient::GetConfirmedWallTime() const {
   return std::min(clock.GetWallTime(), remote_clock_->GetWallTime(clock.GetMonotonicTime()));
 }
 
+WallTime ShardClient::CorrectWallTime(WallTime local_time) const {
+  const std::lock_guard lock(remote_clock_mutex_);
+  if (!cluster_clock_) return local_time;
+  return cluster_clock_->CorrectWallTime(local_time, environment_.clock->GetMonotonicTime());
+}
+
 void ShardClient::ReportNewerMap(NodeId node_id, uint64_t version) {
   if (version <= map_->version() || !IsReportDue(map_report_times_, node_id)) return;
   services_.loop->Post(
@@ -126,9 +132,11 @@ void ShardClient::DeliverMap(topology::ClusterMapPointer map) {
   });
 }
 
-void ShardClient::SetRemoteClock(const std::optional<RemoteClockReading>& reading) {
+void ShardClient::SetRemoteClocks(const std::optional<RemoteClockReading>& remote_clock,
+                                  const std::optional<ClusterClockReading>& cluster_clock) {
   const std::lock_guard lock(remote_clock_mutex_);
-  remote_clock_ = reading;
+  remote_clock_ = remote_clock;
+  cluster_clock_ = cluster_clock;
 }
 
 void ShardClient::CollectStatus(absl::AnyInvocable<void(topology::NodeStatus)> callback) {

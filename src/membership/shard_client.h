@@ -46,6 +46,7 @@ class ShardClient final : public topology::ControlClient {
   bool HasMaster() const override { return has_master_.load(std::memory_order_relaxed); }
   MonotonicTime GetConfirmationTime() const override { return confirmation_time_; }
   std::optional<WallTime> GetConfirmedWallTime() const override;
+  WallTime CorrectWallTime(WallTime local_time) const override;
   void ReportNewerMap(NodeId node_id, uint64_t version) override;
   void SynchronizeMap(StatusCallback callback) override;
   void FetchMapFromPeers(VersionCallback callback) override;
@@ -63,7 +64,8 @@ class ShardClient final : public topology::ControlClient {
   void DeliverMap(topology::ClusterMapPointer map);
   void SetHasMaster(bool has_master) { has_master_.store(has_master, std::memory_order_relaxed); }
   void SetConfirmationTime(MonotonicTime time) { confirmation_time_ = time; }
-  void SetRemoteClock(const std::optional<RemoteClockReading>& reading);
+  void SetRemoteClocks(const std::optional<RemoteClockReading>& remote_clock,
+                       const std::optional<ClusterClockReading>& cluster_clock);
 
   // Runs `callback` on the control loop with the copies that the shard reports.
   void CollectStatus(absl::AnyInvocable<void(topology::NodeStatus)> callback);
@@ -98,6 +100,7 @@ class ShardClient final : public topology::ControlClient {
   std::atomic<uint64_t> progress_count_ = 0;
   mutable std::mutex remote_clock_mutex_;
   std::optional<RemoteClockReading> remote_clock_;
+  std::optional<ClusterClockReading> cluster_clock_;
   std::mutex progress_mutex_;
   topology::ShardProgress progress_;
   // Used by the control loop.

@@ -58,6 +58,11 @@ class ControlClient {
   // so that one wrong clock can only delay it. Never waits, and continues without a master.
   virtual std::optional<WallTime> GetConfirmedWallTime() const { return std::nullopt; }
 
+  // Returns the median of the nodes' wall clocks if `local_time`, which is this node's present wall
+  // time, deviates from it, and otherwise `local_time`. Times that name a restorable moment come
+  // from here, so that one wrong clock does not change them. Never waits.
+  virtual WallTime CorrectWallTime(WallTime local_time) const { return local_time; }
+
   // Reports that `node_id` knows `version`. The node fetches it if it is newer than its own.
   virtual void ReportNewerMap(NodeId node_id, uint64_t version) = 0;
 

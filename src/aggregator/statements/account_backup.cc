@@ -5,6 +5,7 @@
 #include "aggregator/accounts/accounts.h"
 #include "base/errors.h"
 #include "catalog/entry_format.h"
+#include "mysql/password.h"
 
 namespace twinleaf::aggregator {
 
@@ -40,6 +41,29 @@ Status ImportAccounts(const std::map<std::string, std::string>& entries, Session
         return OkStatus();
       }));
   for (const Status& note : notes) session.evaluation().warnings.Add(note, Warning::Level::kNote);
+  if (const Status status = CheckPasswordsAreReadable(state, session); !status.ok()) {
+    session.evaluation().warnings.Add(status);
+  }
+  return OkStatus();
+}
+
+Status CheckPasswordsAreReadable(const topology::CatalogState& origin, Session& session) {
+  TL_ASSIGN_OR_RETURN(const AccountDirectory directory, AccountDirectory::Decode(origin));
+  const mysql::ClusterSecrets secrets = session.thread().options().get_cluster_secrets();
+  const auto& local_accounts = session.metadata().accounts.accounts();
+  for (const auto& [key, account] : directory.accounts()) {
+    const auto local = local_accounts.find(key);
+    if ((local != local_accounts.end() &&
+         local->second.password_record() != account.password_record()) ||
+        mysql::ReencryptPasswordRecord(account.password_record(), secrets)) {
+      continue;
+    }
+    return MakeError(errors::kInternal,
+                     "The password of '{}'@'{}' was set under another cluster secret, so such "
+                     "accounts can log in here only over TLS. Make that secret the secondary "
+                     "secret of all nodes",
+                     account.name(), account.host());
+  }
   return OkStatus();
 }
 

@@ -17,6 +17,10 @@ StatusOr<std::map<std::string, std::string>> ExportAccounts(Session& session);
 // Creates the accounts of `entries`. One that exists stays unchanged, and gets a note.
 Status ImportAccounts(const std::map<std::string, std::string>& entries, Session& session);
 
+// Fails if the secrets of this node cannot decrypt the password of one of the accounts of `origin`
+// that this cluster lacks, or has with the same password.
+Status CheckPasswordsAreReadable(const topology::CatalogState& origin, Session& session);
+
 }  // namespace twinleaf::aggregator
 
 #endif  // TWINLEAF_AGGREGATOR_STATEMENTS_ACCOUNT_BACKUP_H_

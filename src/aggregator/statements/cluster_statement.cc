@@ -345,6 +345,7 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   if (statement.kind == Kind::kReloadTls) return ReloadCertificate(session);
   if (statement.kind == Kind::kRotatePasswordKey) return ReencryptPasswords(session);
   const topology::ClusterMapPointer before = session.thread().control().GetMap();
+  const uint64_t start_timestamp = session.thread().data_client().ReadClock();
   TL_RETURN_IF_ERROR(RunCommand(statement, session));
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),
                session.statement_text());
@@ -355,7 +356,8 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   }
   TL_RETURN_IF_ERROR(WaitUntilSettled(statement, *before, session));
   if (statement.is_forced) AddRepairWarnings(before->version(), session);
-  return OkStatus();
+  if (statement.kind != Kind::kRemoveLeaf || statement.is_forced) return OkStatus();
+  return WaitForLogOfRemovedLeaves(*before, start_timestamp, session);
 }
 
 Status ExecuteStatement(const sql::KillStatement& statement, const Request& request) {

@@ -3,18 +3,26 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <chrono>
+#include <numeric>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "archive/base_copy.h"
+#include "archive/lost_objects.h"
+#include "archive/recovery_point.h"
 #include "archive/settings.h"
 #include "base/errors.h"
 #include "ddl/backup/log_archive.h"
+#include "topology/partition_rules.h"
 
 namespace twinleaf::aggregator {
 namespace {
+
+constexpr Duration kMarkTimeout = std::chrono::seconds(20);
 
 archive::Settings ReadSettings(Session& session) {
   return archive::ReadSettings(session.thread().control().GetMap()->state().catalog());
@@ -53,33 +61,96 @@ Status ActivateArchive(const archive::Settings& activation, Session& session) {
       session);
 }
 
-// Fails unless the archive reaches the present soon.
-Status WaitUntilArchived(const archive::Settings& settings, Session& session) {
+// Returns whether the archive has the log of a partition from `start_timestamp` to `end_timestamp`.
+// A gap that lies wholly before `start_timestamp` does not count.
+bool IsArchived(std::span<const archive::LogRange> ranges, uint64_t start_timestamp,
+                uint64_t end_timestamp) {
+  return !ranges.empty() &&
+         ranges.back().closed_timestamp >= std::max(end_timestamp, ranges.back().start_timestamp) &&
+         (ranges.size() == 1 || ranges.back().start_timestamp <= start_timestamp);
+}
+
+// Waits briefly until the log of all `partitions` from `start_timestamp` to the present is
+// archived, and otherwise returns one that is late.
+StatusOr<std::optional<PartitionId>> FindLatePartition(const archive::Settings& settings,
+                                                       std::span<const PartitionId> partitions,
+                                                       uint64_t start_timestamp, Session& session) {
   TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, LocateFiles(settings, session));
-  access::DataClient& client = session.thread().data_client();
-  const uint64_t now = client.ReadClock();
+  const uint64_t now = session.thread().data_client().ReadClock();
   std::optional<PartitionId> late_partition;
   const auto is_sufficient = [&](const archive::Inventory& inventory) {
-    late_partition.reset();
-    for (PartitionId id = 0; id < client.GetPartitionCount() && !late_partition; ++id) {
-      const auto ranges = inventory.GetRanges(id);
-      if (ranges.empty() || ranges.back().closed_timestamp < now ||
-          ranges.back().closed_timestamp < ranges.back().start_timestamp) {
-        late_partition = id;
-      }
-    }
+    const auto late = std::ranges::find_if(partitions, [&](PartitionId id) {
+      return !IsArchived(inventory.GetRanges(id), start_timestamp, now);
+    });
+    late_partition = late == partitions.end() ? std::nullopt : std::optional(*late);
     return !late_partition;
   };
   TL_RETURN_IF_ERROR(ddl::WaitForInventory(
                          session.thread().schema_service().resources(), files,
                          [&] { return session.CheckInterrupt(); }, is_sufficient)
                          .status());
+  return late_partition;
+}
+
+// Fails unless the archive reaches the present soon.
+Status WaitUntilArchived(const archive::Settings& settings, Session& session) {
+  std::vector<PartitionId> partitions(session.thread().data_client().GetPartitionCount());
+  std::iota(partitions.begin(), partitions.end(), 0);
+  TL_ASSIGN_OR_RETURN(const std::optional<PartitionId> late_partition,
+                      FindLatePartition(settings, partitions, UINT64_MAX, session));
   if (!late_partition) return OkStatus();
   return MakeError(
       errors::kIo,
       "The log of partition {} has not reached archive '{}'. All nodes need the same "
       "storage as their --backup-dir or --s3-endpoint; the leaves' logs name the cause",
       *late_partition, settings.location());
+}
+
+// Runs `access`, which makes few requests, with a timeout.
+template <typename Access>
+Status WriteMark(const archive::ArchiveFiles& files, Session& session, Access access) {
+  return ddl::AccessStorage(
+      session.thread().schema_service().resources(), files.location(), kMarkTimeout,
+      [&] { return session.CheckInterrupt(); }, std::move(access));
+}
+
+// A standby of the `previous` activation would otherwise wait for it without knowing why.
+Status MarkEnd(const archive::Settings& previous, std::string next_location, Session& session) {
+  TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, LocateFiles(previous, session));
+  return WriteMark(files, session, [files, next_location = std::move(next_location)] {
+    return files.WriteEndMark(next_location);
+  });
+}
+
+// Marks the lost ones among the newest objects, before the leaves' periodic verification does.
+Status VerifyNewestObjects(const archive::ArchiveFiles& files, io::EventLoop* loop) {
+  constexpr size_t kMaxObjectCount = 256;
+  constexpr size_t kMaxObjectCountPerStream = 32;
+  constexpr uint64_t kMaxByteCount = 8 << 20;
+  constexpr size_t kConcurrentReadCount = 8;
+  TL_ASSIGN_OR_RETURN(const std::vector<std::string> streams, files.ListOwnStreams());
+  return ddl::RunInParallel(loop, streams.size(), kConcurrentReadCount, [&](size_t i) {
+    const archive::ObjectVerifier::Limits limits{
+        std::min(kMaxObjectCountPerStream, kMaxObjectCount / streams.size()),
+        kMaxByteCount / streams.size()};
+    return archive::ObjectVerifier().VerifyNextObjects(files, {&streams[i], 1}, limits).status();
+  });
+}
+
+// Returns the complete ranges of the archive, with their `start` as a wall time.
+StatusOr<std::vector<archive::TimestampRange>> ListRanges(const archive::ArchiveFiles& files,
+                                                          uint32_t partition_count,
+                                                          io::EventLoop* loop) {
+  // Marking an object needs write access.
+  VerifyNewestObjects(files, loop).IgnoreError();
+  TL_ASSIGN_OR_RETURN(const archive::Inventory inventory, files.ReadInventory());
+  std::vector<archive::TimestampRange> ranges = inventory.ListCompleteRanges(partition_count);
+  for (archive::TimestampRange& range : ranges) {
+    // A damaged recovery point does not hide the ranges.
+    range.start = std::min(archive::EstimateWallTime(files, range.start).value_or(range.start),
+                           range.end_wall_time);
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -92,21 +163,26 @@ Status SetLogArchive(std::string_view location, Session& session) {
   next.set_location(std::string(location));
   if (!location.empty()) {
     next.set_id((*environment.random)() | 1);
-    next.set_start_wall_time(archive::CountMicroseconds(environment.clock->GetWallTime()));
+    next.set_start_wall_time(archive::ReadWallTime(*environment.clock, session.thread().control()));
     TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, LocateFiles(next, session));
     next.set_location(files.location().name());
     const uint64_t cluster_id = session.thread().control().GetMap()->state().cluster_id();
-    TL_RETURN_IF_ERROR(AccessStorage(session, [=] { return files.Initialize(cluster_id); }));
+    TL_RETURN_IF_ERROR(WriteMark(files, session, [=] { return files.Initialize(cluster_id); }));
   }
   if (next.location() == previous.location()) return OkStatus();
+  bool is_previous_complete = false;
   if (!previous.location().empty()) {
     const Status status = WaitUntilArchived(previous, session);
     TL_RETURN_IF_ERROR(session.CheckInterrupt());
     if (!status.ok()) session.evaluation().warnings.Add(status);
+    is_previous_complete = status.ok();
   }
   TL_RETURN_IF_ERROR(ActivateArchive(next, session));
-  if (location.empty()) return OkStatus();
-  Status status = WaitUntilArchived(next, session);
+  Status status = location.empty() ? OkStatus() : WaitUntilArchived(next, session);
+  if (status.ok() && is_previous_complete) {
+    const Status mark_status = MarkEnd(previous, next.location(), session);
+    if (!mark_status.ok()) session.evaluation().warnings.Add(mark_status);
+  }
   if (!status.ok() && ReadSettings(session).id() == next.id()) {
     TL_RETURN_IF_ERROR(ActivateArchive(previous, session));
   }
@@ -124,18 +200,45 @@ Status ShowLogArchive(const Request& request) {
   std::vector<Row> rows;
   if (!settings.location().empty()) {
     TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, LocateFiles(settings, session));
-    TL_ASSIGN_OR_RETURN(const archive::Inventory inventory,
-                        AccessStorage(session, [files] { return files.ReadInventory(); }));
+    io::EventLoop* const loop = session.thread().environment().loop;
+    const uint32_t partition_count = session.thread().data_client().GetPartitionCount();
+    TL_ASSIGN_OR_RETURN(
+        const std::vector<archive::TimestampRange> ranges,
+        AccessStorage(session, [=] { return ListRanges(files, partition_count, loop); }));
     const auto format = [&](uint64_t timestamp) {
       return Value::String(ddl::FormatTimestamp(std::max(timestamp, settings.start_wall_time()),
                                                 session.settings().time_zone));
     };
-    for (const archive::TimestampRange& range :
-         inventory.ListCompleteRanges(session.thread().data_client().GetPartitionCount())) {
-      rows.push_back({Value::String(settings.location()), format(range.start), format(range.end)});
+    for (const archive::TimestampRange& range : ranges) {
+      rows.push_back(
+          {Value::String(settings.location()), format(range.start), format(range.end_wall_time)});
     }
   }
   return request.result.SendTable({"Location", "Start", "End"}, rows);
+}
+
+Status WaitForLogOfRemovedLeaves(const topology::ClusterMap& before, uint64_t start_timestamp,
+                                 Session& session) {
+  const archive::Settings settings = ReadSettings(session);
+  const topology::ClusterMapPointer map = session.thread().control().GetMap();
+  std::vector<PartitionId> partitions;
+  for (PartitionId id = 0; id < before.partition_count(); ++id) {
+    const auto has_left = [&](const topology::Copy& copy) {
+      return topology::FindCopy(map->GetPartition(id), copy.node_id()) == nullptr;
+    };
+    if (std::ranges::any_of(before.GetPartition(id).copies(), has_left)) partitions.push_back(id);
+  }
+  if (settings.location().empty() || partitions.empty()) return OkStatus();
+  const auto late_partition = FindLatePartition(settings, partitions, start_timestamp, session);
+  TL_RETURN_IF_ERROR(session.CheckInterrupt());
+  if (late_partition.ok() && !late_partition->has_value()) return OkStatus();
+  session.evaluation().warnings.Add(
+      MakeError(errors::kIo,
+                "Log archive '{}' may lack records that only the removed leaves have. Keep them "
+                "running until "
+                "SHOW LOG ARCHIVE reaches the present without a new gap",
+                settings.location()));
+  return OkStatus();
 }
 
 Status AddBaseCopies(Session& session, topology::NodeChange& change) {

@@ -18,6 +18,11 @@ Status SetLogArchiveExpiry(uint64_t seconds, Session& session);
 // Sends the ranges of time that the archive has without a gap.
 Status ShowLogArchive(const Request& request);
 
+// Waits until the archive has the last records of the copies that have left their leaves since
+// `before`, which was the map at `start_timestamp`. It adds a warning after a timeout.
+Status WaitForLogOfRemovedLeaves(const topology::ClusterMap& before, uint64_t start_timestamp,
+                                 Session& session);
+
 // Tells a FORCE command which partitions the archive can restore.
 Status AddBaseCopies(Session& session, topology::NodeChange& change);
 

@@ -3,15 +3,16 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
+#include "aggregator/statements/account_backup.h"
 #include "archive/recovery_point.h"
-#include "archive/settings.h"
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "ddl/backup/log_archive.h"
 #include "ddl/standby/standby_state.h"
-#include "mysql/password.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -19,6 +20,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 // It outlasts a failover and an election.
 constexpr Duration kPromotionErrorTimeout = std::chrono::seconds(20);
+// For reads of the archive that only add a warning.
+constexpr Duration kCheckTimeout = std::chrono::seconds(3);
 
 const topology::CatalogState& GetCatalogState(Session& session) {
   return session.thread().control().GetMap()->state().catalog();
@@ -28,22 +31,34 @@ const ddl::Resources& GetResources(Session& session) {
   return session.thread().schema_service().resources();
 }
 
-uint64_t GetWallTime(Session& session) {
-  return archive::CountMicroseconds(session.thread().environment().clock->GetWallTime());
+uint64_t GetWallTime(Session& session) { return ddl::ReadWallTime(GetResources(session)); }
+
+void AddWarning(const Status& status, Session& session) {
+  if (!status.ok()) session.evaluation().warnings.Add(status);
 }
 
-Status WarnOfUnreadablePasswords(const topology::CatalogState& source, Session& session) {
-  TL_ASSIGN_OR_RETURN(const AccountDirectory directory, AccountDirectory::Decode(source));
-  const mysql::ClusterSecrets secrets = session.thread().options().get_cluster_secrets();
-  for (const auto& [key, account] : directory.accounts()) {
-    if (mysql::ReencryptPasswordRecord(account.password_record(), secrets)) continue;
-    session.evaluation().warnings.Add(
-        MakeError(errors::kInternal,
-                  "The source has another cluster secret, so its accounts will have to log in "
-                  "over TLS here until their passwords are set again"));
-    break;
-  }
-  return OkStatus();
+// Returns the result of `access`, which gets the files at `location`.
+template <typename Access>
+auto ReadSource(const std::string& location, Session& session, Access access)
+    -> decltype(access(std::declval<archive::ArchiveFiles>())) {
+  const ddl::Resources& resources = GetResources(session);
+  TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, ddl::LocateSource(resources, location));
+  return ddl::AccessStorage(
+      resources, files.location(), kCheckTimeout, [&] { return session.CheckInterrupt(); },
+      [files, access = std::move(access)] { return access(files); });
+}
+
+StatusOr<topology::CatalogState> ReadLatestCatalog(const archive::ArchiveFiles& files) {
+  TL_ASSIGN_OR_RETURN(const std::optional<archive::RecoveryPoint> point, FindRecoveryPoint(files));
+  return point ? ReadCatalog(files, *point) : topology::CatalogState();
+}
+
+// Returns the text of the column `Error`, or an empty one. The master reports unreadable storage.
+std::string DescribeError(const ddl::StandbyState& state, Session& session) {
+  if (!state.error().empty()) return state.error();
+  const auto source = ReadSource(state.location(), session, ReadLatestCatalog);
+  const Status status = source.ok() ? CheckPasswordsAreReadable(*source, session) : OkStatus();
+  return status.ok() ? "" : std::string(GetMessage(status));
 }
 
 Status SetPromotionRequest(bool is_promoting, Session& session) {
@@ -57,17 +72,19 @@ Status SetPromotionRequest(bool is_promoting, Session& session) {
 }
 
 Status WaitForPromotion(Session& session) {
-  MonotonicTime deadline = session.thread().GetTime() + kPromotionErrorTimeout;
+  // A long round removes the error of the previous one, even if it then fails in the same way.
+  Duration error_duration{};
   while (ddl::IsStandby(GetCatalogState(session))) {
     TL_ASSIGN_OR_RETURN(const auto state, ddl::ReadStandbyState(GetCatalogState(session)));
     if (!state.is_promoting()) {
       return MakeError(errors::kInterrupted, "Another session has withdrawn the promotion");
     }
-    if (state.error().empty()) deadline = session.thread().GetTime() + kPromotionErrorTimeout;
-    if (session.thread().GetTime() > deadline) {
+    if (!state.error().empty() && error_duration > kPromotionErrorTimeout) {
       return MakeError(errors::kIo, "The standby cannot be promoted: {}", state.error());
     }
+    const MonotonicTime start_time = session.thread().GetTime();
     TL_RETURN_IF_ERROR(session.Sleep(kPollInterval));
+    if (!state.error().empty()) error_duration += session.thread().GetTime() - start_time;
   }
   return OkStatus();
 }
@@ -90,7 +107,7 @@ Status StartStandby(const std::string& location, Session& session) {
   TL_ASSIGN_OR_RETURN(const topology::CatalogState source,
                       ddl::AccessStorage(resources, check_interrupt,
                                          [files, point] { return ReadCatalog(files, point); }));
-  TL_RETURN_IF_ERROR(WarnOfUnreadablePasswords(source, session));
+  AddWarning(CheckPasswordsAreReadable(source, session), session);
   return session.ChangeCatalog([&](const Metadata& metadata, catalog::CatalogEditor& editor) {
     // The partitions would still have the fences of dropped tables, whose ids the source uses too.
     if (!metadata.catalog->databases().empty() || metadata.catalog->next_id() != 1) {
@@ -112,6 +129,8 @@ Status StartStandby(const std::string& location, Session& session) {
 }
 
 Status PromoteStandby(Session& session) {
+  session.SynchronizeMetadata();
+  TL_ASSIGN_OR_RETURN(const auto state, ddl::ReadStandbyState(GetCatalogState(session)));
   TL_RETURN_IF_ERROR(SetPromotionRequest(true, session));
   if (Status status = WaitForPromotion(session); !status.ok()) {
     if (SetPromotionRequest(false, session).ok()) return status;
@@ -121,6 +140,12 @@ Status PromoteStandby(Session& session) {
     }
   }
   session.thread().WaitForAggregators();
+  const auto check_archive = [&resources =
+                                  GetResources(session)](const archive::ArchiveFiles& files) {
+    return ddl::CheckArchiveContinues(resources, files.location().name());
+  };
+  AddWarning(ReadSource(state.location(), session, check_archive), session);
+  AddWarning(CheckPasswordsAreReadable(GetCatalogState(session), session), session);
   const auto progress = ddl::ListStandbyProgress(GetResources(session));
   if (!progress.ok()) return OkStatus();
   session.evaluation().warnings.Add(
@@ -148,7 +173,9 @@ Status ShowStandbyStatus(const Request& request) {
       const uint64_t lag = std::max(GetWallTime(session), time) - time;
       row[3] = Value::String(fmt::format("{:.3f}", static_cast<double>(lag) / 1e6));
     }
-    if (!state.error().empty()) row[4] = Value::String(state.error());
+    if (const std::string error = DescribeError(state, session); !error.empty()) {
+      row[4] = Value::String(error);
+    }
   }
   return request.result.SendTable({"Location", "State", "Applied_until", "Lag_seconds", "Error"},
                                   rows);

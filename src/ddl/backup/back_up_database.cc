@@ -6,6 +6,7 @@
 #include "archive/settings.h"
 #include "base/errors.h"
 #include "ddl/backup/backup.h"
+#include "ddl/backup/log_archive.h"
 #include "ddl/backup/segment_file.h"
 #include "ddl/backup/task_attempt.h"
 #include "ddl/jobs/task_executor.h"
@@ -156,8 +157,7 @@ class BackupWriter {
       ArchivePosition& position = *manifest_.mutable_archive_position();
       position.set_copy_timestamp(copy_timestamp);
       position.set_end_timestamp(client_.ReadClock());
-      position.set_end_wall_time(
-          archive::CountMicroseconds(job_.resources().environment.clock->GetWallTime()));
+      position.set_end_wall_time(ReadWallTime(job_.resources()));
     }
     for (const PartitionContents& partition : manifest_.partitions()) {
       row_count_ += partition.changes().entry_count();

@@ -46,13 +46,10 @@ StatusOr<uint64_t> WaitForExport(const Resources& resources, Duration timeout,
   const MonotonicTime deadline = clock.GetMonotonicTime() + timeout;
   while (true) {
     const MonotonicTime start_time = clock.GetMonotonicTime();
-    const auto check_listing = [&] {
-      if (clock.GetMonotonicTime() <= start_time + timeout) return check_interrupt();
-      return MakeError(errors::kIo, "Log archive '{}' does not answer", settings.location());
-    };
-    TL_ASSIGN_OR_RETURN(const auto copies, AccessStorage(resources, check_listing, [files] {
-                          return archive::ListBaseCopies(files.location());
-                        }));
+    TL_ASSIGN_OR_RETURN(
+        const auto copies,
+        AccessStorage(resources, files.location(), timeout, check_interrupt,
+                      [files] { return archive::ListBaseCopies(files.location()); }));
     TL_ASSIGN_OR_RETURN(const archive::Inventory inventory,
                         ReadInventory(resources, files, timeout, check_interrupt));
     const std::optional<PartitionId> late_partition =

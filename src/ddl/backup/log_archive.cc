@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 
+#include "archive/settings.h"
 #include "base/errors.h"
 #include "io/fiber.h"
 #include "types/temporal.h"
@@ -40,6 +41,10 @@ StatusOr<archive::Inventory> WaitForInventory(
     TL_RETURN_IF_ERROR(check_interrupt());
     io::SleepFiber(std::chrono::milliseconds(250));
   }
+}
+
+uint64_t ReadWallTime(const Resources& resources) {
+  return archive::ReadWallTime(*resources.environment.clock, *resources.control_client);
 }
 
 std::string FormatTimestamp(uint64_t timestamp, const TimeZone& time_zone) {

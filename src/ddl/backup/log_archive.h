@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "archive/archive_files.h"
+#include "base/errors.h"
 #include "base/status.h"
 #include "ddl/context.h"
 #include "ddl/parallel.h"
@@ -42,6 +43,19 @@ auto AccessStorage(const Resources& resources, absl::FunctionRef<Status()> check
   return *std::move(state->result);
 }
 
+// Like AccessStorage(), but it also fails once the storage of `location` has taken `timeout`.
+template <typename Access>
+auto AccessStorage(const Resources& resources, const archive::Location& location, Duration timeout,
+                   absl::FunctionRef<Status()> check_interrupt, Access access) {
+  const io::Clock& clock = *resources.environment.clock;
+  const MonotonicTime deadline = clock.GetMonotonicTime() + timeout;
+  const auto check_deadline = [&] {
+    if (clock.GetMonotonicTime() <= deadline) return check_interrupt();
+    return MakeError(errors::kIo, "Log archive '{}' does not answer", location.name());
+  };
+  return AccessStorage(resources, check_deadline, std::move(access));
+}
+
 // Fails once no stream has been read for `timeout`. With many streams, it takes longer than that.
 StatusOr<archive::Inventory> ReadInventory(const Resources& resources,
                                            const archive::ArchiveFiles& files, Duration timeout,
@@ -54,7 +68,10 @@ StatusOr<archive::Inventory> WaitForInventory(
     absl::FunctionRef<Status()> check_interrupt,
     absl::FunctionRef<bool(const archive::Inventory&)> is_sufficient);
 
-// Returns a commit timestamp as a DATETIME(6) of `time_zone`.
+// See archive::ReadWallTime().
+uint64_t ReadWallTime(const Resources& resources);
+
+// Returns microseconds since 1970 as a DATETIME(6) of `time_zone`.
 std::string FormatTimestamp(uint64_t timestamp, const TimeZone& time_zone);
 
 }  // namespace twinleaf::ddl

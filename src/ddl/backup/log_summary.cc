@@ -8,6 +8,7 @@
 #include "archive/range_reader.h"
 #include "archive/settings.h"
 #include "base/errors.h"
+#include "ddl/backup/wall_time_mapping.h"
 #include "execution/sequences/sequence_allocators.h"
 #include "storage/write_batch.h"
 #include "topology/change_log_state.h"
@@ -71,7 +72,10 @@ Status VisitArchivedRecords(const TaskAttempt& attempt, ArchivedRecordVisitor vi
 }
 
 StatusOr<LogSummary> SummarizeLog(const TaskAttempt& attempt) {
-  const uint64_t until = attempt.request.context().until_timestamp();
+  const TaskContext& context = attempt.request.context();
+  const uint64_t until = context.until_timestamp();
+  const uint64_t moment = context.until_wall_time() != 0 ? context.until_wall_time() : until;
+  CrossingFinder finder(moment, context.archive_position());
   LogSummary summary;
   std::set<std::string> effective_keys;
   transaction::WriteDecoder writes;
@@ -84,10 +88,14 @@ StatusOr<LogSummary> SummarizeLog(const TaskAttempt& attempt) {
         }));
         if (record.type != RecordType::kClose) return true;
         effective_keys.insert(topology::MakeSchemaChangeKey(index.last_schema_change()));
-        if (record.wall_time <= until) summary.set_closed_timestamp(record.timestamp);
-        has_passed_until = record.timestamp >= until && record.wall_time > until;
-        return !has_passed_until || record.wall_time < until + kLookAheadMicroseconds;
+        finder.AddCloseRecord(record.timestamp, record.wall_time);
+        if (record.wall_time <= moment) summary.set_closed_timestamp(record.timestamp);
+        // The counted values of sequences end here, unless the clock returns.
+        if (!has_passed_until) summary.set_end_timestamp(record.timestamp);
+        has_passed_until = record.timestamp >= until && record.wall_time > moment;
+        return !finder.IsComplete() || record.timestamp < until + kLookAheadMicroseconds;
       }));
+  summary.mutable_crossings()->Assign(finder.crossings().begin(), finder.crossings().end());
   for (const LogSummary::SchemaChangeAttempt& change : summary.schema_change_attempts()) {
     effective_keys.insert(topology::MakeSchemaChangeKey(change.change().previous()));
   }

@@ -150,24 +150,29 @@ class Restorer {
     context_.set_backup_name(files_.name());
     context_.set_source_partition_count(manifest.partitions_size());
     context_.set_task_count(tasks_.size());
-    if (statement_.replays_log) {
+    const auto verify_files = [this] {
+      return RunTasks(BackupTask::VERIFY,
+                      [this](uint64_t /*row_count*/) { return job_.CheckInterrupt(); });
+    };
+    if (!statement_.replays_log) {
+      TL_RETURN_IF_ERROR(verify_files().status());
+    } else {
       *context_.mutable_archive_position() = manifest.archive_position();
-      TL_RETURN_IF_ERROR(LocateRestorePoint(statement_.until, job_, context_, tasks_, result_));
-      TL_RETURN_IF_ERROR(PinLog(manifest.archive_position()));
-    }
-    TL_ASSIGN_OR_RETURN(const std::vector<TaskReport> reports,
-                        RunTasks(BackupTask::VERIFY,
-                                 [this](uint64_t /*row_count*/) { return job_.CheckInterrupt(); }));
-    if (statement_.replays_log) {
-      AdjustRestorePoint(reports, context_);
+      const auto verify_log = [&]() -> StatusOr<std::vector<TaskReport>> {
+        if (!pin_) TL_RETURN_IF_ERROR(PinLog(manifest.archive_position()));
+        return verify_files();
+      };
+      TL_ASSIGN_OR_RETURN(
+          const std::vector<TaskReport> reports,
+          LocateRestorePoint(statement_.until, job_, context_, tasks_, verify_log, result_));
       TL_ASSIGN_OR_RETURN(const topology::SchemaChangeAddress last_change,
                           FindLastSchemaChange(job_, manifest, source_.name, reports, context_,
                                                statement_.until ? nullptr : &result_.warnings));
-      const uint64_t timestamp = context_.until_timestamp();
       TL_ASSIGN_OR_RETURN(source_, RebuildDefinitions(source_, manifest, last_change, reports));
       if (!statement_.until) {
-        result_.notes.push_back(MakeError(errors::kInternal, "The restored state is that of {}",
-                                          FormatTimestamp(timestamp, job_.session().time_zone)));
+        result_.notes.push_back(
+            MakeError(errors::kInternal, "The restored state is that of {}",
+                      FormatTimestamp(context_.until_wall_time(), job_.session().time_zone)));
       }
     }
     if (statement_.table) TL_RETURN_IF_ERROR(SelectTable(*statement_.table));
@@ -190,7 +195,7 @@ class Restorer {
     TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files,
                         archive::ArchiveFiles::Locate(resources.environment, resources.storage,
                                                       position.settings()));
-    pin_.emplace(resources.environment, *resources.storage_fibers, files,
+    pin_.emplace(resources.environment, *resources.control_client, *resources.storage_fibers, files,
                  position.start_timestamp());
     return OkStatus();
   }

@@ -6,9 +6,11 @@
 #include <optional>
 #include <utility>
 
+#include "archive/recovery_point.h"
 #include "archive/settings.h"
 #include "base/errors.h"
 #include "ddl/backup/log_archive.h"
+#include "ddl/backup/wall_time_mapping.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/names.h"
 #include "topology/change_log_state.h"
@@ -37,6 +39,7 @@ struct LogEnd {
   uint64_t timestamp = UINT64_MAX;
   PartitionId partition = 0;  // One whose log ends there.
   bool is_gap = false;
+  uint64_t wall_time = 0;
 };
 
 LogEnd FindLogEnd(const archive::Inventory& inventory, const ArchivePosition& position) {
@@ -46,11 +49,49 @@ LogEnd FindLogEnd(const archive::Inventory& inventory, const ArchivePosition& po
     const archive::LogRange* range = inventory.FindRange(id, timeline, position.start_timestamp());
     if (range == nullptr) return {0, id, true};
     if (range->closed_timestamp < end.timestamp) {
-      end = {range->closed_timestamp, id, range != &inventory.GetRanges(id).back()};
+      end = {range->closed_timestamp, id, range != &inventory.GetRanges(id).back(),
+             range->closed_wall_time};
     }
     ++id;
   }
   return end;
+}
+
+// Returns the commit timestamp of the context's `until_wall_time`, or the maximum if the log ends
+// before that time. `reports` are those of the VERIFY tasks.
+StatusOr<uint64_t> FindTimestamp(const OwnedJob& job, const archive::ArchiveFiles& files,
+                                 const TaskContext& context, std::span<const TaskReport> reports) {
+  const uint64_t moment = context.until_wall_time();
+  std::vector<LogSummary::Crossing> crossings;
+  uint64_t closed_timestamp = UINT64_MAX;
+  bool has_earlier_release = false;
+  for (const TaskReport& report : reports) {
+    const LogSummary& log = report.log();
+    crossings.insert(crossings.end(), log.crossings().begin(), log.crossings().end());
+    closed_timestamp = std::min(closed_timestamp, log.closed_timestamp());
+    has_earlier_release |= log.end_timestamp() == 0;
+  }
+  if (has_earlier_release) return std::max(moment, closed_timestamp);
+  const std::vector<uint64_t> candidates = ListCandidateTimestamps(moment, std::move(crossings));
+  if (candidates.size() <= 1) return candidates.empty() ? UINT64_MAX : candidates.front();
+  // The leaves of release 0.4.0 logged their own clocks. The recovery points have a third one.
+  std::vector<uint64_t> confirmed_candidates;
+  for (const uint64_t timestamp : candidates) {
+    TL_ASSIGN_OR_RETURN(
+        const uint64_t wall_time,
+        AccessStorage(
+            job.resources(), [&] { return job.CheckInterrupt(); },
+            [files, timestamp] { return archive::EstimateWallTime(files, timestamp); }));
+    if (std::max(wall_time, moment) - std::min(wall_time, moment) < kMicrosecondsPerSecond / 2) {
+      confirmed_candidates.push_back(timestamp);
+    }
+  }
+  if (confirmed_candidates.size() == 1) return confirmed_candidates.front();
+  return MakeError(
+      errors::kInvalidArgument,
+      "The time {} is ambiguous in log archive '{}', because the nodes' clocks differed "
+      "or were set back. Restore an earlier or a later moment",
+      FormatTimestamp(moment, job.session().time_zone), files.location().name());
 }
 
 SequenceValues CollectSequenceValues(const catalog::Database& backup,
@@ -89,9 +130,11 @@ void RemoveTransitionalParts(catalog::Table& table) {
 
 }  // namespace
 
-Status LocateRestorePoint(const std::optional<std::string>& until, const OwnedJob& job,
-                          TaskContext& context, std::span<BackupTask> tasks,
-                          StatementResult& result) {
+StatusOr<std::vector<TaskReport>> LocateRestorePoint(const std::optional<std::string>& until,
+                                                     const OwnedJob& job, TaskContext& context,
+                                                     std::span<BackupTask> tasks,
+                                                     LogVerifier verify_log,
+                                                     StatementResult& result) {
   const Resources& resources = job.resources();
   const TimeZone& time_zone = job.session().time_zone;
   const ArchivePosition& position = context.archive_position();
@@ -101,21 +144,21 @@ Status LocateRestorePoint(const std::optional<std::string>& until, const OwnedJo
                      "UNTIL needs a backup that was made while log_archive was set, unlike '{}'",
                      context.backup_name());
   }
-  const uint64_t now = resources.data_client->ReadClock();
-  uint64_t timestamp = now;
+  const uint64_t now = ReadWallTime(resources);
+  const uint64_t present_timestamp = resources.data_client->ReadClock();
+  uint64_t moment = now;
   if (until.has_value()) {
-    TL_ASSIGN_OR_RETURN(timestamp, ParseTimestamp(*until, time_zone));
-    if (timestamp < position.end_wall_time()) {
+    TL_ASSIGN_OR_RETURN(moment, ParseTimestamp(*until, time_zone));
+    if (moment < position.end_wall_time()) {
       return MakeError(errors::kInvalidArgument, "Backup '{}' is from {}, which is after UNTIL",
                        context.backup_name(), FormatTimestamp(position.end_wall_time(), time_zone));
     }
-    timestamp = std::max(timestamp, position.end_timestamp());
   }
   TL_ASSIGN_OR_RETURN(
       const archive::ArchiveFiles files,
       archive::ArchiveFiles::Locate(resources.environment, resources.storage, position.settings()));
   const bool can_grow =
-      timestamp <= now + kMicrosecondsPerSecond &&
+      moment <= now + kMicrosecondsPerSecond &&
       archive::ReadSettings(resources.control_client->GetMap()->state().catalog()).id() ==
           position.settings().id();
   LogEnd end;
@@ -124,7 +167,11 @@ Status LocateRestorePoint(const std::optional<std::string>& until, const OwnedJo
                           resources, files, [&] { return job.CheckInterrupt(); },
                           [&](const archive::Inventory& candidate) {
                             end = FindLogEnd(candidate, position);
-                            return end.timestamp >= timestamp || end.is_gap || !can_grow;
+                            const bool is_reached =
+                                until ? end.wall_time >= moment &&
+                                            end.timestamp >= position.end_timestamp()
+                                      : end.timestamp >= present_timestamp;
+                            return is_reached || end.is_gap || !can_grow;
                           }));
   if (end.timestamp < position.end_timestamp()) {
     return MakeError(errors::kInvalidArgument,
@@ -133,25 +180,36 @@ Status LocateRestorePoint(const std::optional<std::string>& until, const OwnedJo
   }
   Status end_status = MakeError(errors::kInvalidArgument, "Log archive '{}' {} {}, in partition {}",
                                 archive_name, end.is_gap ? "has a gap after" : "ends at",
-                                FormatTimestamp(end.timestamp, time_zone), end.partition);
-  if (until.has_value() && timestamp > end.timestamp) return end_status;
-  if (!until.has_value() && end.is_gap) result.warnings.push_back(end_status);
-  context.set_until_timestamp(until.has_value() ? timestamp : end.timestamp);
+                                FormatTimestamp(end.wall_time, time_zone), end.partition);
+  if (until && moment > std::max(end.timestamp, end.wall_time)) return end_status;
+  if (!until && end.is_gap) result.warnings.push_back(end_status);
+  context.set_until_wall_time(until ? moment : end.wall_time);
+  // The timestamps usually follow the wall clocks. The first pass over the log shows if they did.
+  context.set_until_timestamp(until ? std::clamp(moment, position.end_timestamp(), end.timestamp)
+                                    : end.timestamp);
   for (BackupTask& task : tasks) {
     const uint64_t timeline = position.timelines(static_cast<int>(task.partition()));
     const std::vector<archive::Run>& runs =
         inventory.FindRange(task.partition(), timeline, position.start_timestamp())->runs;
     task.mutable_runs()->Assign(runs.begin(), runs.end());
   }
-  return OkStatus();
+  TL_ASSIGN_OR_RETURN(std::vector<TaskReport> reports, verify_log());
+  if (!until) return reports;
+  TL_ASSIGN_OR_RETURN(uint64_t timestamp, FindTimestamp(job, files, context, reports));
+  // A close record's wall time is read just after its timestamp.
+  if (timestamp == moment && end.wall_time >= moment)
+    timestamp = std::min(timestamp, end.timestamp);
+  if (timestamp > end.timestamp) return end_status;
+  context.set_until_timestamp(std::max(timestamp, position.end_timestamp()));
+  const bool ends_too_early = std::ranges::any_of(reports, [&](const TaskReport& report) {
+    return report.log().end_timestamp() != 0 && report.log().end_timestamp() < timestamp;
+  });
+  if (ends_too_early) return verify_log();
+  return reports;
 }
 
-void AdjustRestorePoint(std::span<const TaskReport> reports, TaskContext& context) {
-  uint64_t closed_timestamp = UINT64_MAX;
-  for (const TaskReport& report : reports) {
-    closed_timestamp = std::min(closed_timestamp, report.log().closed_timestamp());
-  }
-  context.set_until_timestamp(std::max(context.until_timestamp(), closed_timestamp));
+uint64_t ConvertToWallTime(uint64_t timestamp, const TaskContext& context) {
+  return timestamp - context.until_timestamp() + context.until_wall_time();
 }
 
 StatusOr<catalog::Database> RebuildDefinitions(const catalog::Database& database,

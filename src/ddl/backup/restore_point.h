@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_DDL_BACKUP_RESTORE_POINT_H_
 #define TWINLEAF_DDL_BACKUP_RESTORE_POINT_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -16,16 +18,21 @@
 // docs/internals/log-archive.md.
 namespace twinleaf::ddl {
 
+// Runs the VERIFY tasks with the present context.
+using LogVerifier = absl::FunctionRef<StatusOr<std::vector<TaskReport>>()>;
+
 // Finds the log from the backup of `context` up to `until`, which is a date and time in the
 // session's time zone, or nothing for the end of the archive. Sets the context's `until_timestamp`
-// and the runs of each partition's task. Fails if the log has a gap. Needs a fiber.
-Status LocateRestorePoint(const std::optional<std::string>& until, const OwnedJob& job,
-                          TaskContext& context, std::span<BackupTask> tasks,
-                          StatementResult& result);
+// and `until_wall_time`, and the runs of each partition's task. Returns the reports of the last
+// call of `verify_log`. Fails if the log has a gap, or if the moment is ambiguous. Needs a fiber.
+StatusOr<std::vector<TaskReport>> LocateRestorePoint(const std::optional<std::string>& until,
+                                                     const OwnedJob& job, TaskContext& context,
+                                                     std::span<BackupTask> tasks,
+                                                     LogVerifier verify_log,
+                                                     StatementResult& result);
 
-// Corrects the context's `until_timestamp` for commit timestamps that were ahead of the wall
-// clocks. `reports` are those of the VERIFY tasks.
-void AdjustRestorePoint(std::span<const TaskReport> reports, TaskContext& context);
+// Returns the wall time of a `timestamp` near the restored moment of `context`.
+uint64_t ConvertToWallTime(uint64_t timestamp, const TaskContext& context);
 
 // Returns the definitions that the backup's `database` had after `last_change`. An unfinished
 // schema change is omitted, or completed if it had become visible.

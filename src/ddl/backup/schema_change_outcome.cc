@@ -18,6 +18,7 @@
 #include "catalog/entry_format.h"
 #include "catalog/entry_keys.h"
 #include "ddl/backup/log_archive.h"
+#include "ddl/backup/restore_point.h"
 #include "topology/change_log_state.h"
 #include "transaction/log/write_decoder.h"
 
@@ -199,10 +200,10 @@ StatusOr<SchemaChangeAddress> FindLastSchemaChange(const OwnedJob& job, const Ma
     if (is_effective.value_or(false)) return address;
     if (is_effective.has_value()) continue;
     const ArchivePosition& position = context.archive_position();
-    const std::string message =
-        fmt::format("Log archive '{}' lacks the outcome of the schema change at {}",
-                    position.settings().location(),
-                    FormatTimestamp(attempt->timestamp(), job.session().time_zone));
+    const std::string message = fmt::format(
+        "Log archive '{}' lacks the outcome of the schema change at {}",
+        position.settings().location(),
+        FormatTimestamp(ConvertToWallTime(attempt->timestamp(), context), job.session().time_zone));
     if (warnings == nullptr || attempt->timestamp() <= position.end_timestamp()) {
       return MakeError(errors::kInvalidArgument,
                        "{}. Restore an earlier moment, or repeat the statement once the archive "
@@ -211,6 +212,7 @@ StatusOr<SchemaChangeAddress> FindLastSchemaChange(const OwnedJob& job, const Ma
     }
     warnings->push_back(
         MakeError(errors::kInvalidArgument, "{}, so the restore stops before it", message));
+    context.set_until_wall_time(ConvertToWallTime(attempt->timestamp() - 1, context));
     context.set_until_timestamp(attempt->timestamp() - 1);
   }
   return SchemaChangeAddress();

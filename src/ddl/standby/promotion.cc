@@ -4,9 +4,11 @@
 #include <string>
 #include <string_view>
 
+#include "archive/settings.h"
 #include "base/errors.h"
 #include "ddl/jobs/job.h"
 #include "ddl/standby/standby_state.h"
+#include "topology/default_settings.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -45,8 +47,26 @@ Status AdoptSourceCatalog(topology::CatalogState source, const topology::Catalog
       editor.PutEntry(key, value);
     }
   }
+  archive::Settings archive_settings = archive::ReadSettings(standby);
+  if (archive_settings.expiry_seconds() == archive::kDefaultExpirySeconds) {
+    archive_settings.set_expiry_seconds(archive::ReadSettings(source).expiry_seconds());
+    topology::CatalogChange change;
+    archive::PutSettings(archive_settings, standby, change);
+    for (const auto& [key, value] : change.puts()) editor.PutEntry(key, value);
+  }
   editor.DeleteEntry(kStandbyStateKey);
   return OkStatus();
+}
+
+topology::SettingsChange AdoptSourceSettings(const archive::RecoveryPoint& source,
+                                             const topology::ClusterSettings& standby) {
+  topology::SettingsChange change;
+  if (source.is_election_manual()) change.set_is_election_manual(true);
+  if (source.has_spare_delay_seconds() &&
+      standby.spare_delay_seconds() == topology::kDefaultSpareDelaySeconds) {
+    change.set_spare_delay_seconds(source.spare_delay_seconds());
+  }
+  return change;
 }
 
 }  // namespace twinleaf::ddl

@@ -8,6 +8,7 @@
 
 #include "archive/settings.h"
 #include "base/errors.h"
+#include "ddl/backup/log_archive.h"
 #include "ddl/recovery/data_loss_report.h"
 #include "ddl/standby/standby_state.h"
 #include "execution/maintenance/schema_version_check.h"
@@ -63,7 +64,7 @@ Status RecoveryPointRecorder::RecordPoint() {
     const topology::ClusterMapPointer map = control.GetMap();
     const topology::ClusterState& state = map->state();
     archive::RecoveryPoint point;
-    point.set_wall_time(archive::CountMicroseconds(resources_.environment.clock->GetWallTime()));
+    point.set_wall_time(ReadWallTime(resources_));
     TL_ASSIGN_OR_RETURN(const uint64_t timestamp,
                         execution::ReadClusterTimestamp(*resources_.data_client));
     // If the catalog was the same before and after the snapshot, the two belong together.
@@ -79,6 +80,8 @@ Status RecoveryPointRecorder::RecordPoint() {
     point.set_timestamp(timestamp);
     point.set_cluster_id(state.cluster_id());
     point.set_cluster_version(state.cluster_version());
+    point.set_is_election_manual(state.settings().is_election_manual());
+    point.set_spare_delay_seconds(state.settings().spare_delay_seconds());
     point.set_activation_id(settings.id());
     for (const auto& partition : state.partitions()) point.add_timelines(partition.loss_epoch());
     TL_ASSIGN_OR_RETURN(const auto files, LocateSource(resources_, settings.location()));

@@ -48,7 +48,7 @@ Status StandbyController::CheckTerm(uint64_t term) const {
 
 void StandbyController::HandleTick() {
   const io::Clock& clock = *resources_.environment.clock;
-  const uint64_t now = archive::CountMicroseconds(clock.GetWallTime());
+  const uint64_t now = ReadWallTime(resources_);
   if (!store_.IsMaster() || !IsStandby(GetClusterState().catalog())) {
     reached_wall_time_ = now;
     status_time_ = clock.GetMonotonicTime();
@@ -72,12 +72,21 @@ Status StandbyController::RunRound() {
     reached_wall_time_ = wall_time != 0 ? wall_time : state.start_wall_time();
   }
   TL_ASSIGN_OR_RETURN(const StandbyRound round, PlanStandbyRound(resources_, state, progress_));
+  // A round can take long, and an earlier error has ended if it runs.
+  recovery_timer_.Start(kErrorReportDelay, [this] { fibers_.Start([this] { StoreError(""); }); });
   const Status status = RunTasks(round, term);
+  recovery_timer_.Cancel();
   if (!status.ok() || state.is_promoting()) progress_.clear();
   TL_RETURN_IF_ERROR(status);
   reached_wall_time_ = round.point.wall_time();
   // `state` is older than the plan, so the point is the last one as of the request.
-  return state.is_promoting() ? Promote(state, round.point) : round.later_point_status;
+  if (state.is_promoting()) return Promote(state, round.point);
+  if (!round.tasks.empty() || !round.later_point_status.ok()) return round.later_point_status;
+  TL_RETURN_IF_ERROR(CheckArchiveContinues(resources_, state.location()));
+  return MakeError(errors::kRetryable,
+                   "Log archive '{}' gets no later recovery point. The source or one of its "
+                   "partitions is unavailable, or it no longer writes there",
+                   state.location());
 }
 
 Status StandbyController::RunTasks(const StandbyRound& round, uint64_t term) {
@@ -117,8 +126,13 @@ Status StandbyController::Promote(const StandbyState& state, const archive::Reco
   log_state.clear_binary_log();
   log_state.clear_index_storage_ids();
   PutChangeLogState(log_state, *change.mutable_catalog());
-  TL_RETURN_IF_ERROR(io::AwaitCallback<Status>(
-      [&](auto callback) { resources_.control_client->SubmitChange(change, callback); }));
+  const auto submit_change = [&] {
+    return io::AwaitCallback<Status>(
+        [&](auto callback) { resources_.control_client->SubmitChange(change, callback); });
+  };
+  TL_RETURN_IF_ERROR(submit_change());
+  *change.mutable_settings() = AdoptSourceSettings(point, GetClusterState().settings());
+  TL_RETURN_IF_ERROR(submit_change());
 
   TL_RETURN_IF_ERROR(CheckTerm(state.master_term()));
   TL_ASSIGN_OR_RETURN(const StandbyState current, ReadStandbyState(GetClusterState().catalog()));
@@ -138,9 +152,12 @@ void StandbyController::RecordStatus(const Status& status) {
   if (!status.ok() && now < status_time_ + kErrorReportDelay) return;
   status_time_ = now;
   if (!status.ok()) spdlog::warn("The standby does not advance: {}", GetMessage(status));
-  UpdateState(GetClusterState().term(), [&](StandbyState& state) {
-    state.set_error(status.ok() ? "" : std::string(GetMessage(status)));
-  }).IgnoreError();
+  StoreError(status.ok() ? "" : GetMessage(status));
+}
+
+void StandbyController::StoreError(std::string_view error) {
+  const auto set_error = [&](StandbyState& state) { state.set_error(std::string(error)); };
+  UpdateState(GetClusterState().term(), set_error).IgnoreError();
 }
 
 Status StandbyController::UpdateState(uint64_t term, StateEdit edit) {

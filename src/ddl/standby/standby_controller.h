@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "ddl/catalog_store.h"
@@ -35,6 +36,7 @@ class StandbyController {
   Status Promote(const StandbyState& state, const archive::RecoveryPoint& point);
   // Stores an error that has lasted for a while, and removes it after a success.
   void RecordStatus(const Status& status);
+  void StoreError(std::string_view error);
   Status UpdateState(uint64_t term, StateEdit edit);
 
   const Resources& resources_;
@@ -44,6 +46,8 @@ class StandbyController {
   std::vector<StandbyProgress> progress_;
   uint64_t reached_wall_time_;  // Of the last point that all partitions are known to have.
   MonotonicTime status_time_;   // Of the last success or stored error.
+  // Expires once the tasks of a round have run for a while without a failure.
+  io::Timer recovery_timer_{resources_.environment.loop};
   io::Timer timer_{resources_.environment.loop};
   io::FiberGroup fibers_{resources_.environment.loop};
 };

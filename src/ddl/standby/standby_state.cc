@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "archive/recovery_point.h"
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "catalog/entry_keys.h"
@@ -74,6 +75,23 @@ StatusOr<archive::ArchiveFiles> LocateSource(const Resources& resources,
   archive::Settings settings;
   settings.set_location(location);
   return archive::ArchiveFiles::Locate(resources.environment, resources.storage, settings);
+}
+
+Status CheckArchiveContinues(const Resources& resources, const std::string& location) {
+  TL_ASSIGN_OR_RETURN(archive::ArchiveFiles files, LocateSource(resources, location));
+  TL_ASSIGN_OR_RETURN(const std::optional<archive::RecoveryPoint> point, FindRecoveryPoint(files));
+  if (!point) return OkStatus();
+  archive::Settings settings;
+  settings.set_location(location);
+  settings.set_id(point->activation_id());
+  TL_ASSIGN_OR_RETURN(
+      files, archive::ArchiveFiles::Locate(resources.environment, resources.storage, settings));
+  TL_ASSIGN_OR_RETURN(const std::optional<std::string> next_location, files.ReadEndMark());
+  if (!next_location) return OkStatus();
+  return MakeError(
+      errors::kInvalidArgument,
+      "Log archive '{}' lacks the later writes of the source, which has {}", location,
+      next_location->empty() ? "stopped it" : fmt::format("moved it to '{}'", *next_location));
 }
 
 uint64_t GetReachedWallTime(std::span<const StandbyProgress> progress) {

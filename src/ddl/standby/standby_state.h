@@ -37,6 +37,10 @@ Status CheckStandbySource(const archive::RecoveryPoint& point, const topology::C
 StatusOr<archive::ArchiveFiles> LocateSource(const Resources& resources,
                                              const std::string& location);
 
+// Fails if the source has stopped or moved the archive at `location` after the last recovery point
+// there, so that the archive lacks its later writes. Needs a fiber.
+Status CheckArchiveContinues(const Resources& resources, const std::string& location);
+
 // Returns the time of the last recovery point that all partitions have reached, or zero.
 uint64_t GetReachedWallTime(std::span<const StandbyProgress> progress);
 

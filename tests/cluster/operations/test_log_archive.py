@@ -10,7 +10,6 @@ from tests.cluster.harness import HOST, Marketplace, create_large_table, query, 
 from tests.cluster.operations.test_backup import get_error
 from tests.cluster.s3_server import ACCESS_KEY, BUCKET, SECRET_KEY
 from tests.cluster.schema.test_schema_changes import LOAD_OPTIONS
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ARCHIVE = f"s3://{BUCKET}/cluster/log"
 BACKUP = f"s3://{BUCKET}/cluster/base"
@@ -129,7 +128,6 @@ def test_directory_archive_undoes_a_wrong_delete(start_cluster):
         assert query(connection, "SELECT COUNT(*) FROM earlier") == [(1 << 12,)]
 
 
-@known_bug("journal/bugs/open/deleted-archive-object.md")
 def test_deleted_object_is_listed_as_a_gap(start_cluster):
     def list_objects():
         return sorted(cluster.directory.glob("**/log/log-*/*/*[0-9]"))
@@ -140,7 +138,7 @@ def test_deleted_object_is_listed_as_a_gap(start_cluster):
         wait_until(lambda: len(list_objects()) >= 5, "five objects")
         list_objects()[2].unlink()
         ranges = query(connection, "SHOW LOG ARCHIVE")
-    assert_known_bug_fixed(len(ranges) == 2, f"the archive lists {ranges}")
+    assert len(ranges) == 2
 
 
 def test_lost_pair_is_restored_from_the_archive(s3_server, start_cluster):

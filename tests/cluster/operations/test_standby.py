@@ -6,7 +6,6 @@ import urllib.request
 from tests.cluster.harness import HOST, Marketplace, query, wait_until
 from tests.cluster.s3_server import BUCKET
 from tests.cluster.standby import lose_region, wait_until_applied
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ARCHIVE = f"s3://{BUCKET}/log"
 
@@ -37,7 +36,6 @@ def test_promoted_standby_has_a_consistent_state_of_a_failing_source(s3_server, 
         assert query(connection, checksum) == expected_checksum
 
 
-@known_bug("journal/bugs/open/promotion-drops-global-variables.md")
 def test_promoted_standby_has_the_archive_expiry_of_its_source(s3_server, start_cluster):
     clusters = [start_cluster(aggregators=1, leaves=2, partitions=2) for _ in range(2)]
     with clusters[0].connect() as source, clusters[1].connect() as standby:
@@ -48,4 +46,4 @@ def test_promoted_standby_has_the_archive_expiry_of_its_source(s3_server, start_
         wait_until_applied(standby)
         query(standby, "PROMOTE STANDBY")
         [(seconds,)] = query(standby, "SELECT @@GLOBAL.log_archive_expire_seconds")
-    assert_known_bug_fixed(seconds == 0, f"log_archive_expire_seconds is {seconds} instead of 0")
+    assert seconds == 0

@@ -133,6 +133,26 @@ class LogArchiveFixture : public ClusterFixture {
     return Query(fmt::format("SELECT FROM_UNIXTIME({}.{:06})", time / 1000000, time % 1000000));
   }
 
+  void BackUp(std::string_view name = "base") {
+    Execute(fmt::format("BACKUP DATABASE shop TO 's3://bucket/{}'", name));
+  }
+
+  size_t CountArchivedRanges() {
+    Query("SHOW LOG ARCHIVE");
+    return client_->rows().value().size();
+  }
+
+  // Moves all partitions of the two `leaves` to two new ones, which it returns.
+  std::vector<simulation::SimulatedNode*> ReplacePair(
+      const std::vector<simulation::SimulatedNode*>& leaves) {
+    std::vector new_leaves = {&cluster_->AddLeaf(/*is_spare=*/false),
+                              &cluster_->AddLeaf(/*is_spare=*/false)};
+    for (simulation::SimulatedNode* leaf : new_leaves) cluster_->StartNode(*leaf);
+    cluster_->RunFor(std::chrono::seconds(2));
+    Execute(fmt::format("REMOVE LEAF '{}', '{}'", leaves[0]->name(), leaves[1]->name()));
+    return new_leaves;
+  }
+
   // Replaces the database `copy`, and returns the answer.
   std::string RestoreCopy(int64_t time, std::string_view backup = "base") {
     Execute("DROP DATABASE IF EXISTS copy");
@@ -144,7 +164,9 @@ class LogArchiveFixture : public ClusterFixture {
       std::make_shared<simulated_io::SimulatedBucket>();
   int acknowledged_transfer_count_ = 0;
   int started_transfer_count_ = 0;
-  std::map<int, Duration> acknowledgement_times_;  // By the id of the transfer.
+  // By the id of the transfer.
+  std::map<int, Duration> transfer_start_times_;
+  std::map<int, Duration> acknowledgement_times_;
 
  private:
   void RunTransfers(int aggregator_index, Duration max_pause) {
@@ -162,6 +184,7 @@ class LogArchiveFixture : public ClusterFixture {
       const uint64_t source = random() % 2;
       const uint64_t target = 2 + random() % 2;
       const int id = ++started_transfer_count_;
+      transfer_start_times_[id] = cluster.now();
       const bool is_committed =
           execute("BEGIN") && add_to_balance(source, -id) && add_to_balance(target, id) &&
           execute(fmt::format("INSERT INTO transfers VALUES ({0}, {1}, {2}, {0})", id, source,

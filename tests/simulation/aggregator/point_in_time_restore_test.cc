@@ -28,10 +28,6 @@ class PointInTimeRestoreTest : public LogArchiveFixture {
                           .engine = {.max_unstaged_size = 16 << 10, .staged_part_size = 4 << 10}});
   }
 
-  void BackUp(std::string_view name = "base") {
-    Execute(fmt::format("BACKUP DATABASE shop TO 's3://bucket/{}'", name));
-  }
-
   // Restores moments during `statement`. Each must show either all of its effects or none.
   void ExpectAtomicRestores(const std::string& statement, int moment_count = 6) {
     SCOPED_TRACE(statement);
@@ -80,11 +76,6 @@ class PointInTimeRestoreTest : public LogArchiveFixture {
       EXPECT_EQ(bucket_->RemoveFile(paths[i]), OkStatus());
     }
     return time;
-  }
-
-  size_t CountArchivedRanges() {
-    Query("SHOW LOG ARCHIVE");
-    return client_->rows().value().size();
   }
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -411,6 +412,93 @@ TEST_F(StandbyTest, PromotionOutlastsItsMaster) {
   EXPECT_THAT(client_->ReadAnswer(), StartsWith("OK"));
   EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("The promoted state is that of"));
   EXPECT_EQ(Query("SELECT COUNT(*) FROM shop.accounts"), "4");
+}
+
+TEST_F(StandbyTest, PromotionAddsTheGlobalVariablesThatTheStandbyHasNotSet) {
+  StartSource();
+  Execute("SET GLOBAL log_archive_expire_seconds = 0");
+  Execute("SET GLOBAL spare_delay_seconds = 77");
+  Execute("SET GLOBAL auto_master_election = OFF");
+  cluster_->RunFor(2s);
+  constexpr std::string_view kQuery =
+      "SELECT @@log_archive_expire_seconds, @@spare_delay_seconds, @@auto_master_election, "
+      "@@log_archive";
+  SwitchToNewStandby();
+  PromoteStandby();
+  EXPECT_EQ(Query(kQuery), "0,77,0,");
+  SwitchCluster();
+  SwitchToNewStandby();
+  Execute("SET GLOBAL log_archive_expire_seconds = 1000");
+  Execute("SET GLOBAL spare_delay_seconds = 5");
+  Execute("SET GLOBAL log_archive = 's3://bucket/next'");
+  PromoteStandby();
+  EXPECT_EQ(Query(kQuery), "1000,5,0,s3://bucket/next");
+}
+
+TEST_F(StandbyTest, ReportsASourceThatIsSilentOrHasMovedItsArchive) {
+  StartSource();
+  cluster_->RunFor(2s);
+  SwitchToNewStandby();
+  cluster_->RunFor(8s);
+  EXPECT_THAT(Query("SHOW STANDBY STATUS"), HasSubstr("gets no later recovery point"));
+  RunBothClusters(3s);
+  EXPECT_THAT(Query("SHOW STANDBY STATUS"), testing::EndsWith("NULL"));
+  SwitchCluster();
+  Execute("SET GLOBAL log_archive = 's3://bucket/next'");
+  SwitchCluster();
+  RunBothClusters(8s);
+  EXPECT_THAT(Query("SHOW STANDBY STATUS"), HasSubstr("moved it to 's3://bucket/next'"));
+  Execute("PROMOTE STANDBY");
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("lacks the later writes of the source"));
+}
+
+TEST_F(StandbyTest, LongRoundAfterAnOutageDoesNotFailThePromotion) {
+  StartSource();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  SwitchToNewStandby();
+  RunBothClusters(3s);
+  SwitchCluster();
+  // The standby applies each of these in several round trips.
+  for (int i = 0; i < 50; ++i) Execute("TRUNCATE t");
+  Execute("INSERT INTO t VALUES (1), (2), (3)");
+  cluster_->RunFor(2s);
+  SwitchCluster();
+  bucket_->SetReachable(false);
+  cluster_->RunFor(7s);
+  EXPECT_THAT(Query("SHOW STANDBY STATUS"), HasSubstr("the bucket is unreachable"));
+  cluster_->fabric().SetLatency(20ms, 25ms);
+  bucket_->SetReachable(true);
+  const Duration start_time = cluster_->now();
+  Execute("PROMOTE STANDBY");
+  EXPECT_GT(cluster_->now() - start_time, 25s);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM shop.t"), "3");
+}
+
+TEST_F(StandbyTest, ReportsPasswordsThatAreEncryptedWithAnotherSecret) {
+  StartSource();
+  Execute("CREATE USER clerk IDENTIFIED BY 'password'");
+  SwitchToNewStandby();
+  RunBothClusters(3s);
+  SwitchCluster();
+  simulation::SimulatedNode& aggregator = cluster_->GetAggregator(1);
+  aggregator.Kill();
+  aggregator.options().server.get_cluster_secrets = [] {
+    return mysql::ClusterSecrets{"next", std::string(simulation::SimulatedNode::kClusterSecret)};
+  };
+  cluster_->StartNode(aggregator);
+  ExpectHealthy();
+  client_ = Connect(1);
+  Execute("ALTER INSTANCE ROTATE PASSWORD KEY");
+  Execute("BACKUP DATABASE shop TO 's3://bucket/base' WITH ACCOUNTS");
+  SwitchCluster();
+  RunBothClusters(3s);
+  const auto names_account = HasSubstr("'clerk'@'%' was set under another cluster secret");
+  EXPECT_THAT(Query("SHOW STANDBY STATUS"), names_account);
+  Execute("PROMOTE STANDBY");
+  EXPECT_THAT(Query("SHOW WARNINGS"), names_account);
+  Execute("DROP USER clerk");
+  Execute("RESTORE DATABASE copy FROM 's3://bucket/base' WITH ACCOUNTS");
+  EXPECT_THAT(Query("SHOW WARNINGS"), names_account);
 }
 
 TEST_F(StandbyTest, UnsuitableClustersAndStatementsAreRefused) {

@@ -53,6 +53,9 @@ class DelayingControlClient final : public topology::ControlClient {
   std::optional<WallTime> GetConfirmedWallTime() const override {
     return client_->GetConfirmedWallTime();
   }
+  WallTime CorrectWallTime(WallTime local_time) const override {
+    return client_->CorrectWallTime(local_time);
+  }
   void ReportShardProgress(const topology::ShardProgress& progress) override {
     client_->ReportShardProgress(progress);
   }

@@ -8,6 +8,8 @@
 namespace twinleaf::transaction {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr int kCloseTickCount = CountTicks(std::chrono::milliseconds(100));
 // An archive can restore only up to a timestamp that idle partitions have closed too.
 constexpr Duration kArchivedClosePeriod = std::chrono::milliseconds(500);
@@ -62,7 +64,9 @@ bool LogCloser::Tick() {
 void LogCloser::ClosePartitions(Timestamp min_timestamp) {
   // Every branch that is not prepared yet will get a higher timestamp.
   const Timestamp now = shard_->clock.CreateTimestamp();
-  const uint64_t wall_time = shard_->clock.GetWallTimestamp();
+  const std::chrono::microseconds local_time(shard_->clock.GetWallTimestamp());
+  const uint64_t wall_time =
+      shard_->control->CorrectWallTime(WallTime(local_time)).time_since_epoch() / 1us;
   const auto oldest_prepares = FindOldestPrepares(shard_->branches);
   for (const auto& [id, partition] : shard_->partitions) {
     const TimestampLimits& limits = partition->limits();
@@ -76,8 +80,10 @@ void LogCloser::ClosePartitions(Timestamp min_timestamp) {
       continue;
     }
     partition->pipeline().PutLater(MetadataKey(MetadataKind::kClosed), timestamp);
+    // The record has the wall time of its own timestamp, which a prepared branch can hold back.
+    const uint64_t age = std::min(now - timestamp, wall_time);
     partition->AppendRecord(
-        {.type = RecordType::kClose, .timestamp = timestamp, .wall_time = wall_time},
+        {.type = RecordType::kClose, .timestamp = timestamp, .wall_time = wall_time - age},
         Urgency::kLazy);
   }
 }
