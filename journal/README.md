@@ -121,9 +121,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some checks of accounts differ from MySQL's (open)](bugs/open/account-checks-differ-from-mysql.md)
 - [An added default that reads a column gives a replica other values (open)](bugs/open/added-default-differs-on-replica.md)
 - [ALTER TABLE with RENAME TO can fail after its other clauses took effect (open)](bugs/open/alter-with-rename-is-not-atomic.md)
-- [A partition that moves can leave a gap in the log archive (open)](bugs/open/archive-gap-after-move.md)
-- [Starting the log archive waits 81 s for a silent store (open)](bugs/open/archive-start-waits-for-silent-store.md)
-- [One retryable reply of S3 fails a backup (open)](bugs/open/backup-fails-at-retryable-reply.md)
 - [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
 - [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
 - [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
@@ -140,7 +137,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some text results ignore the connection's collation (open)](bugs/open/default-collation-of-some-results.md)
 - [Two ways to set the default isolation level count as an assignment (open)](bugs/open/default-isolation-counts-as-assigned.md)
 - [A degraded leaf that a spare has replaced never takes over (open)](bugs/open/degraded-leaf-cannot-take-over.md)
-- [An object that the store loses is not listed as a gap (open)](bugs/open/deleted-archive-object.md)
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
 - [MySQL refuses some definitions of a dump (open)](bugs/open/dump-refused-by-mysql.md)
 - [Error messages contain raw bytes (open)](bugs/open/error-messages-have-raw-bytes.md)
@@ -154,7 +150,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SQLAlchemy and Alembic do not see GLOBAL indexes (open)](bugs/open/global-index-is-not-reflected.md)
 - [A read of gtid_executed ignores KILL (open)](bugs/open/gtid-executed-ignores-kill.md)
 - [KEY_COLUMN_USAGE lists the hidden column of an expression (open)](bugs/open/hidden-column-in-key-usage.md)
-- [An immutable backup cannot be restored (open)](bugs/open/immutable-backup-cannot-be-restored.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
 - [The generated ids of LOAD DATA need not be consecutive (open)](bugs/open/load-ids-not-consecutive.md)
@@ -171,8 +166,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [A point read fails in a large REPEATABLE READ transaction (open)](bugs/open/own-write-read-exceeds-memory.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
-- [A promoted standby lacks three global variables of its source (open)](bugs/open/promotion-drops-global-variables.md)
-- [PROMOTE STANDBY fails with an error that has ended (open)](bugs/open/promotion-fails-with-stale-error.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
@@ -182,8 +175,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
 - [A dump includes the table that CREATE TABLE ... SELECT fills (open)](bugs/open/restore-exposes-internal-table.md)
-- [RESTORE ... UNTIL restores another moment after a step of a wall clock (open)](bugs/open/restore-until-after-clock-step.md)
-- [A rotation of the source's secret breaks the logins of its standby (open)](bugs/open/rotation-breaks-standby-logins.md)
 - [A damaged footer keeps a leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
@@ -193,7 +184,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [A leaf that was alone during an upgrade has no witness log (open)](bugs/open/solo-leaf-of-upgrade-has-no-witness-log.md)
 - [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
-- [A stalled standby shows no error (open)](bugs/open/stalled-standby-has-no-error.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A standby stops advancing at large rows (open)](bugs/open/standby-stalls-at-large-rows.md)
 - [Some log tails still prevent a takeover after a crash of both leaves (open)](bugs/open/tail-with-possible-effect-prevents-takeover.md)
@@ -208,14 +198,22 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: archive
 
+- [A partition that moved could leave a gap in the log archive](bugs/fixed/archive/archive-gap-after-move.md)
+- [Starting the log archive waited 81 s for a silent store](bugs/fixed/archive/archive-start-waits-for-silent-store.md)
 - [One leaf's wall clock deleted the archive](bugs/fixed/archive/clock-jump-deletes-archive.md)
 - [One damaged old object stopped the archive](bugs/fixed/archive/damaged-last-object.md)
+- [An object that the store lost was not listed as a gap](bugs/fixed/archive/deleted-archive-object.md)
 - [An aborted multipart upload counted as a base copy](bugs/fixed/archive/empty-completion.md)
 - [Expiry deleted the log that the base copies needed](bugs/fixed/archive/expiry-deletes-log-of-base-copy.md)
 - [Expiry deleted backups below the archive's prefix](bugs/fixed/archive/expiry-deletes-nested-backup.md)
 - [A gap without a failed request renewed no base copy](bugs/fixed/archive/gap-keeps-base-copy.md)
 - [With many streams, a failover stopped the archive and restores timed out](bugs/fixed/archive/inventory-of-many-streams.md)
+- [A promoted standby lacked three global variables of its source](bugs/fixed/archive/promotion-drops-global-variables.md)
+- [PROMOTE STANDBY failed with an error that had ended](bugs/fixed/archive/promotion-fails-with-stale-error.md)
 - [The renewal of a base copy deleted the only one that a standby could use](bugs/fixed/archive/renewal-deletes-usable-copy.md)
+- [RESTORE ... UNTIL restored another moment after a step of a wall clock](bugs/fixed/archive/restore-until-after-clock-step.md)
+- [A rotation of the source's secret broke the logins of its standby without a report](bugs/fixed/archive/rotation-breaks-standby-logins.md)
+- [A stalled standby showed no error](bugs/fixed/archive/stalled-standby-has-no-error.md)
 - [RESTORE ... UNTIL failed for the unknown outcome of any schema change](bugs/fixed/archive/unknown-outcome-fails-restore.md)
 - [A remount of the archive's directory lost objects](bugs/fixed/archive/unmounted-directory.md)
 - [RESTORE ... UNTIL omitted a schema change from an outage of the store](bugs/fixed/archive/until-omits-schema-change.md)
@@ -349,6 +347,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: operations
 
+- [One retryable reply of S3 failed a backup](bugs/fixed/operations/backup-fails-at-retryable-reply.md)
 - [Two clusters overwrote each other's backup](bugs/fixed/operations/backup-of-other-cluster.md)
 - [Overlapping loads or schema changes starved a backup](bugs/fixed/operations/backup-starved-by-jobs.md)
 - [Blocked log output stopped a node](bugs/fixed/operations/blocked-log-output.md)
@@ -362,6 +361,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SIGHUP directly after the start ended a node](bugs/fixed/operations/early-reload-stops-node.md)
 - [A backup that failed at its manifest kept its name](bugs/fixed/operations/failed-backup-keeps-name.md)
 - [A failed large LOAD DATA REPLACE deleted rows of a child table](bugs/fixed/operations/failed-load-deletes-children.md)
+- [An immutable backup could not be restored](bugs/fixed/operations/immutable-backup-cannot-be-restored.md)
 - [KILL did not end a statement that waited for a stalled backup directory](bugs/fixed/operations/kill-with-stalled-backup-directory.md)
 - [Replacing a view aborted a large load of its table](bugs/fixed/operations/load-aborted-by-view-change.md)
 - [LOAD DATA got error 1792 after a read-only transaction](bugs/fixed/operations/load-after-read-only.md)
