@@ -225,7 +225,7 @@ StatusOr<std::vector<Run>> ArchiveFiles::ReadRuns(io::Disk& disk, const std::str
   for (const uint64_t timestamp : marked_timestamps) {
     if (timestamp < min_timestamp || timestamp >= last.timestamp()) continue;
     // The storage can have been unmounted, or an operator can have restored the object.
-    const Status status = VerifyObject(disk, stream, timestamp).status();
+    Status status = VerifyObject(disk, stream, timestamp).status();
     if (status.ok()) continue;
     if (!IsLostObjectError(status)) return status;
     TL_ASSIGN_OR_RETURN(const ObjectIndex previous, read_index(timestamp, Direction::kBackward));

@@ -121,14 +121,14 @@ class S3Upload final : public S3File {
     if (!buffer_.empty()) TL_RETURN_IF_ERROR(UploadPart());
     const std::string body =
         fmt::format("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part_elements_);
-    const Status status = client_
-                              .Send({"POST",
-                                     path_,
-                                     {{"uploadId", upload_id_}},
-                                     body,
-                                     "",
-                                     "CompleteMultipartUploadResult"})
-                              .status();
+    Status status = client_
+                        .Send({"POST",
+                               path_,
+                               {{"uploadId", upload_id_}},
+                               body,
+                               "",
+                               "CompleteMultipartUploadResult"})
+                        .status();
     if (!HasErrorCode(status, errors::kFileNotFound)) return status;
     // The upload was aborted, or an attempt whose reply was lost has completed it.
     S3Download object(client_, path_);
