@@ -30,6 +30,6 @@ once for each repetition. `word` and `word*` are ranked as one. A phrase drops i
 are limited to the range from -1 to 1. The sum is computed in single precision.
 
 The comparison corrected three guesses: `a-b` means `a -b`, a group without an operator ends the scope of earlier operators, and terms are summed in
-the order of evaluation. It still finds differences with groups, which are unexplained: 3 of 400 such searches with other seeds than the test's. The test
+the order of evaluation. It still finds differences with groups, which were [explained later](../bugs/fixed/sql/fulltext-group-order.md): 3 of 400 such searches with other seeds than the test's. The test
 generates no nested group and no weight operator beside a group. With a `_bin` collation, InnoDB's `CREATE FULLTEXT INDEX` converts existing words to lower case but its
 `INSERT` does not. Twinleaf follows `INSERT`.

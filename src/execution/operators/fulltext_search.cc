@@ -10,7 +10,9 @@
 
 #include "execution/operators/alternative_indexes.h"
 #include "execution/table_codec.h"
+#include "expression/fulltext/document_matcher.h"
 #include "expression/fulltext/search_query.h"
+#include "expression/fulltext/words.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -86,6 +88,7 @@ class IndexReader {
     }
     TL_ASSIGN_OR_RETURN(counts[0], EstimateRowCount());
     counts[0] = std::max(counts[0], min_document_count);
+    if (query_.probe_count != 0) TL_RETURN_IF_ERROR(AppendProbeResults(&counts));
     return counts;
   }
 
@@ -97,6 +100,7 @@ class IndexReader {
               Frame& frame)
       : scan_(scan),
         id_(id),
+        key_prefix_size_(MakeKeyPrefix(id).size()),
         query_(std::move(query)),
         frame_(frame),
         partition_(*frame.partition()) {}
@@ -146,6 +150,61 @@ class IndexReader {
     return range;
   }
 
+  // The range of a prefix also has the words that differ from it in their accents.
+  bool IsEntryOf(const fulltext::Term& term, std::string_view key) const {
+    return !term.is_prefix || fulltext::HasPrefix(key.substr(key_prefix_size_), term.word_key);
+  }
+
+  // Appends the terms of which a document needs one to be found by a probe in `group`.
+  static void CollectProbedTerms(const Clause& group, TermSet* terms) {
+    const auto probed_end =
+        std::find_if(group.children.rbegin(), group.children.rend(), [](const Clause& child) {
+          return child.probe.has_value();
+        }).base();
+    for (auto child = group.children.begin(); child != group.children.end(); ++child) {
+      CollectProbedTerms(*child, terms);
+      if (child + 1 >= probed_end || child->op == Clause::Operator::kNegate ||
+          child->op == Clause::Operator::kExclude) {
+        continue;
+      }
+      std::vector<TermSet> requirements;
+      CollectRequirements(*child, &requirements);
+      terms->insert(terms->end(), requirements[0].begin(), requirements[0].end());
+    }
+  }
+
+  // Tests documents until every probe has found one.
+  Status AppendProbeResults(std::vector<uint64_t>* counts) {
+    TermSet terms;
+    CollectProbedTerms(query_.root, &terms);
+    std::ranges::sort(terms);
+    terms.erase(std::ranges::unique(terms).begin(), terms.end());
+    MemoryCharge charge(frame_.memory());
+    TL_ASSIGN_OR_RETURN(const RowKeys keys, ReadRowKeys(terms, /*locks_entries=*/false, charge));
+
+    const catalog::Table& table = *scan_.table;
+    const IndexCodec codec(table, table.GetPrimaryIndex());
+    const catalog::Index& index = table.indexes[scan_.fulltext_searches[0].index];
+    fulltext::DocumentMatcher matcher(query_);
+    expression::EvaluationContext& context = frame_.evaluation();
+    std::string value;
+    Row row(table.columns.size());
+    Row document(index.columns.size());
+    for (const std::string& key : keys) {
+      TL_RETURN_IF_ERROR(frame_.CountRow());
+      TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &value));
+      if (!exists) continue;
+      TL_RETURN_IF_ERROR(codec.DecodeValue(value, &row));
+      for (size_t i = 0; i < document.size(); ++i) document[i] = row[index.columns[i].position];
+      context.RunStep({.work = value.size()}, [&] { matcher.SetDocument(document); });
+      context.RunStep({.work = matcher.EstimateMatchWork()}, [&] { matcher.MatchDocument(); });
+      TL_RETURN_IF_ERROR(context.TakeError());
+      if (std::ranges::count(matcher.probe_results(), 0) == 0) break;
+    }
+    counts->insert(counts->end(), matcher.probe_results().begin(), matcher.probe_results().end());
+    return OkStatus();
+  }
+
   // Stops once it has counted `max_count` or more.
   StatusOr<size_t> CountEntries(const TermSet& terms, size_t max_count) {
     size_t count = 0;
@@ -154,10 +213,11 @@ class IndexReader {
       const std::unique_ptr<Cursor> cursor =
           partition_.Scan(GetRange(terms[i]), ScanDirection::kForward);
       while (count < max_count) {
-        const size_t batch_size = cursor->NextBatch().size();
-        if (batch_size == 0) break;
-        frame_.NoteScannedRows(batch_size);
-        count += batch_size;
+        const auto batch = cursor->NextBatch();
+        if (batch.empty()) break;
+        frame_.NoteScannedRows(batch.size());
+        count += std::ranges::count_if(
+            batch, [&](const auto& entry) { return IsEntryOf(query_.terms[terms[i]], entry.key); });
       }
       TL_RETURN_IF_ERROR(cursor->status());
     }
@@ -210,6 +270,7 @@ class IndexReader {
 
   const plan::Scan& scan_;
   catalog::StorageId id_;
+  size_t key_prefix_size_;
   fulltext::SearchQuery query_;
   Frame& frame_;
   access::PartitionAccess& partition_;

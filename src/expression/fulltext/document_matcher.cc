@@ -37,7 +37,8 @@ DocumentMatcher::DocumentMatcher(SearchQuery query)
       distinguishes_case_(IsBinaryCollation(query_.collation)),
       has_only_ascii_terms_(std::ranges::all_of(query_.terms, IsAscii, &Term::text)),
       sum_order_(query_.terms.size()),
-      occurrences_(query_.terms.size()) {
+      occurrences_(query_.terms.size()),
+      probe_results_(query_.probe_count) {
   uint32_t term_count = 0;
   PrepareClause(query_.root, term_count);
   for (uint32_t i = 0; i < query_.terms.size(); ++i) {
@@ -56,7 +57,8 @@ void DocumentMatcher::PrepareClause(Clause& clause, uint32_t& term_count) {
     occurrences_[term].needs_positions |= clause.max_distance != 0;
   }
   for (const uint32_t term : clause.phrase) occurrences_[term].needs_positions = true;
-  // A repeated term changes neither the match nor the rank.
+  clause.counted_terms = clause.terms;
+  // A repeated term changes neither the match nor the terms of the rank.
   std::ranges::sort(clause.terms);
   clause.terms.erase(std::ranges::unique(clause.terms).begin(), clause.terms.end());
   for (Clause& child : clause.children) PrepareClause(child, term_count);
@@ -81,11 +83,23 @@ std::string_view DocumentMatcher::FoldCase(std::string_view ascii_text) {
   return folded_text_;
 }
 
+void DocumentMatcher::AddDocumentCounts(const Clause& clause, std::span<const uint64_t> counts,
+                                        std::vector<uint64_t>& totals) const {
+  // Leaves of release 0.4.0 run no probes.
+  const std::span<const uint64_t> probe_results = counts.subspan(totals.size());
+  if (clause.probe && *clause.probe < probe_results.size() && probe_results[*clause.probe] == 0)
+    return;
+  // Each occurrence of a term counts, up to the first term of a phrase that no document has.
+  for (const uint32_t term : clause.counted_terms) {
+    if (counts[term] == 0) break;
+    totals[query_.terms[term].ranked_term] += counts[term];
+  }
+  for (const Clause& child : clause.children) AddDocumentCounts(child, counts, totals);
+}
+
 void DocumentMatcher::SetDocumentCounts(std::span<const uint64_t> counts) {
   std::vector<uint64_t> totals(query_.terms.size());
-  for (size_t i = 0; i < totals.size() && i + 1 < counts.size(); ++i) {
-    totals[query_.terms[i].ranked_term] += counts[i + 1] * query_.terms[i].occurrence_count;
-  }
+  if (counts.size() > totals.size()) AddDocumentCounts(query_.root, counts.subspan(1), totals);
   // A locking read can find rows that are newer than the counts.
   const uint64_t document_count = counts.empty() ? 1 : std::max<uint64_t>(counts[0], 1);
   inverse_frequencies_.clear();
@@ -148,6 +162,10 @@ void DocumentMatcher::CompareWord(const Word& word, uint32_t position) {
   const auto add_occurrence = [&](uint32_t index) {
     const Term& term = query_.terms[index];
     Occurrences& found = occurrences_[index];
+    if (term.is_prefix && !(has_only_ascii_terms_ && word.is_ascii) &&
+        !HasPrefix(get_key(), term.word_key)) {
+      return;
+    }
     if (found.needs_positions) found.positions.push_back(position);
     if (!word.IsIndexed()) return;
     if (term.is_prefix && (found.frequency == 0 || get_key() < found.first_word_key)) {
@@ -181,6 +199,7 @@ std::optional<float> DocumentMatcher::EvaluateGroup(const Clause& group) {
   bool has_requirement = false;
   float adjustment = 0;
   for (const Clause& child : group.children) {
+    if (child.probe && is_match) probe_results_[*child.probe] = 1;
     const std::optional<float> result = EvaluateClause(child);
     // Only the first required clause can add the document.
     const bool can_add = child.op == Operator::kRequire ? !std::exchange(has_requirement, true)

@@ -25,19 +25,25 @@ class DocumentMatcher {
  public:
   explicit DocumentMatcher(SearchQuery query);
 
-  // `counts` has the number of documents in the table, and then that of the index entries of each
-  // term.
+  // `counts` has the number of documents in the table, then that of the index entries of each term,
+  // and then for each probe a number that is positive if the probe has found a document.
   void SetDocumentCounts(std::span<const uint64_t> counts);
 
   // Finds the terms in the next document, in linear time.
   void SetDocument(RowView columns);
-  // Returns an upper bound of the binary searches that the phrases and distances of the search need
+  // Returns an upper bound of the StepCost::work that the phrases and distances of the search need
   // in MatchDocument() or RankDocument(). Call one of those once for each document.
-  uint64_t EstimatePositionLookups() const { return EstimatePositionLookups(query_.root); }
+  uint64_t EstimateMatchWork() const {
+    constexpr uint64_t kWorkPerLookup = 4;
+    return EstimatePositionLookups(query_.root) * kWorkPerLookup;
+  }
 
   bool MatchDocument();
   // Returns 0 unless the document matches. Requires SetDocumentCounts().
   float RankDocument();
+
+  // Has 1 for each probe that has found one of the documents so far, and 0 for the others.
+  std::span<const uint64_t> probe_results() const { return probe_results_; }
 
  private:
   // What the current document has of one term.
@@ -65,6 +71,9 @@ class DocumentMatcher {
   };
 
   void PrepareClause(Clause& clause, uint32_t& term_count);
+  // Adds the documents that InnoDB counts for `clause` to `totals`, by Term::ranked_term.
+  void AddDocumentCounts(const Clause& clause, std::span<const uint64_t> counts,
+                         std::vector<uint64_t>& totals) const;
   uint64_t EstimatePositionLookups(const Clause& clause) const;
   // The result is valid until the next call.
   std::string_view FoldCase(std::string_view ascii_text);
@@ -89,6 +98,7 @@ class DocumentMatcher {
   std::vector<Occurrences> occurrences_;
   std::vector<uint32_t> column_ends_;  // The position after the last word of each column.
   std::vector<uint32_t> matched_terms_;
+  std::vector<uint64_t> probe_results_;
   std::string word_key_;
   std::string folded_text_;
   InterruptionPoller poller_;

@@ -72,13 +72,11 @@ StatusOr<std::shared_ptr<PreparedSearch>> PrepareSearch(const Invocation& call) 
 // the words are found, so it is a step of its own.
 template <typename Evaluate>
 StatusOr<Value> EvaluateDocument(const Invocation& call, Evaluate evaluate) {
-  constexpr uint64_t kWorkPerLookup = 4;
   TL_ASSIGN_OR_RETURN(const auto search, PrepareSearch(call));
   fulltext::DocumentMatcher& matcher = search->matcher;
   matcher.SetDocument(call.arguments.subspan(fulltext::kFirstColumnArgument));
   Value result;
-  call.context.RunStep({.work = matcher.EstimatePositionLookups() * kWorkPerLookup},
-                       [&] { result = evaluate(matcher); });
+  call.context.RunStep({.work = matcher.EstimateMatchWork()}, [&] { result = evaluate(matcher); });
   return result;
 }
 

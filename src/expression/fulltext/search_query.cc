@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <span>
 #include <utility>
 
 #include "base/errors.h"
@@ -28,6 +29,10 @@ class Parser {
     ReadToken();
     TL_RETURN_IF_ERROR(ParseGroup(0, query_.root));
     if (kind_ != kEnd) return MakeSyntaxError();
+    std::vector<uint32_t> occurrence_counts(query_.terms.size());
+    for (const Term& term : query_.terms)
+      occurrence_counts[term.ranked_term] += term.occurrence_count;
+    AssignProbes(query_.root, occurrence_counts);
     return std::move(query_);
   }
 
@@ -72,7 +77,7 @@ class Parser {
                        "Too many nested sub-expressions in a full-text search; the limit is {}",
                        kMaxGroupDepth);
     }
-    // InnoDB applies + and then - after the other clauses, but before a group without an operator.
+    // InnoDB applies + and then - after the other clauses, but before the next group.
     std::vector<Clause> deferred;
     const auto end_segment = [&] {
       std::ranges::stable_sort(deferred, {}, &Clause::op);
@@ -87,14 +92,17 @@ class Parser {
         ReadToken();
       }
       const bool is_deferrable = clause.op >= Operator::kRequire;
+      if (kind_ == '(') end_segment();
       const size_t earlier_count = group.children.size();
       if (AcceptToken('(')) {
-        if (clause.op == Operator::kOptional) end_segment();
+        // InnoDB ignores "()", but not a group whose clauses are all ignored.
+        if (AcceptToken(')')) continue;
         TL_RETURN_IF_ERROR(ParseGroup(depth + 1, clause));
         if (!AcceptToken(')')) return MakeSyntaxError();
-        if (!clause.children.empty()) group.children.push_back(std::move(clause));
+        group.children.push_back(std::move(clause));
       } else if (kind_ == kPhrase) {
         const bool is_empty = token_.size() == 2;
+        clause.is_quoted = true;
         TL_RETURN_IF_ERROR(ParsePhrase(clause));
         if (!is_empty) group.children.push_back(std::move(clause));
       } else {
@@ -152,19 +160,35 @@ class Parser {
   uint32_t AddTerm(const Word& word, bool is_prefix) {
     const auto next_position = static_cast<uint32_t>(query_.terms.size());
     Term term{.text = std::string(word.text), .is_prefix = is_prefix};
-    AppendWordKey(word, query_.collation, &term.key);
-    std::string word_key = term.key;
-    if (is_prefix) {
-      term.key.clear();
-      AppendPrefixKey(word, query_.collation, &term.key);
-    }
+    AppendWordKey(word, query_.collation, &term.word_key);
+    if (is_prefix) AppendPrefixKey(word, query_.collation, &term.key);
     // A prefix of only ignorable characters would match all words.
-    if (term.key.empty()) term.key = word_key;
-    const auto [entry, is_new] = positions_.try_emplace(term.key, next_position);
+    if (term.key.empty()) term.key = term.word_key;
+    const auto [entry, is_new] =
+        positions_.try_emplace({term.word_key, term.key != term.word_key}, next_position);
     if (!is_new) return entry->second;
-    term.ranked_term = ranked_terms_.try_emplace(std::move(word_key), next_position).first->second;
+    term.ranked_term = ranked_terms_.try_emplace(term.word_key, next_position).first->second;
     query_.terms.push_back(std::move(term));
     return next_position;
+  }
+
+  // `occurrence_counts` is indexed by Term::ranked_term.
+  void AssignProbes(Clause& group, std::span<const uint32_t> occurrence_counts) {
+    const auto is_required = [](const Clause& clause) { return clause.op == Operator::kRequire; };
+    const auto first_required = std::ranges::find_if(group.children, is_required);
+    // If nothing follows that adds documents, an empty result is final and has no ranks.
+    bool can_have_result = &group != &query_.root;
+    for (auto child = group.children.end(); child != group.children.begin();) {
+      --child;
+      AssignProbes(*child, occurrence_counts);
+      if (child->op < Operator::kNegate || child == first_required) {
+        can_have_result = true;
+      } else if (can_have_result && child->op != Operator::kNegate && !child->is_quoted &&
+                 !child->IsGroup() &&
+                 occurrence_counts[query_.terms[child->terms[0]].ranked_term] > 1) {
+        child->probe = query_.probe_count++;
+      }
+    }
   }
 
   std::string_view text_;  // After the current token.
@@ -172,8 +196,9 @@ class Parser {
   SearchQuery query_;
   char kind_ = kEnd;
   std::string_view token_;
-  absl::flat_hash_map<std::string, uint32_t> positions_;     // By Term::key.
-  absl::flat_hash_map<std::string, uint32_t> ranked_terms_;  // By the key of the whole word.
+  // By Term::word_key, and whether the term is a prefix.
+  absl::flat_hash_map<std::pair<std::string, bool>, uint32_t> positions_;
+  absl::flat_hash_map<std::string, uint32_t> ranked_terms_;  // By Term::word_key.
 };
 
 }  // namespace

@@ -98,4 +98,17 @@ void AppendPrefixKey(const Word& word, Collation collation, std::string* key) {
   AppendPrimaryWeights(word.text, collation, key);
 }
 
+bool HasPrefix(std::string_view word_key, std::string_view prefix_word_key) {
+  // As in MySQL, each level of the word's weights must start with that level of the prefix.
+  constexpr char kLevelSeparator = 1;
+  prefix_word_key.remove_suffix(1);
+  while (true) {
+    const size_t level_size = prefix_word_key.find(kLevelSeparator);
+    if (!word_key.starts_with(prefix_word_key.substr(0, level_size))) return false;
+    if (level_size == std::string_view::npos) return true;
+    prefix_word_key.remove_prefix(level_size + 1);
+    word_key.remove_prefix(word_key.find(kLevelSeparator) + 1);
+  }
+}
+
 }  // namespace twinleaf::fulltext

@@ -41,6 +41,9 @@ class Tokenizer {
 void AppendWordKey(const Word& word, Collation collation, std::string* key);
 // Appends the start of the keys of all words that start with `word`.
 void AppendPrefixKey(const Word& word, Collation collation, std::string* key);
+// Returns whether a word starts with a prefix, given AppendWordKey() of both. Unlike the key of
+// AppendPrefixKey(), it distinguishes accents if the collation does.
+bool HasPrefix(std::string_view word_key, std::string_view prefix_word_key);
 
 }  // namespace twinleaf::fulltext
 
