@@ -49,5 +49,5 @@ Millions of instructions for a statement with two references, over 40,000 rows i
 
 ## Not covered
 
-The choice among strings that a collation takes as equal can still differ between references. A correlated
-volatile table with several references still gets error 1235.
+A correlated volatile table with several references still gets error 1235. The choice among equal strings, and the repeated runs
+of a large block, were [fixed later](../bugs/fixed/sql/common-table-equal-texts.md).

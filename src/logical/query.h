@@ -123,6 +123,10 @@ struct LogicalQuery {
   // It calls a function like RAND() or assigns a variable, so as a derived table it runs once.
   bool is_volatile = false;
   bool runs_for_each_lookup = false;  // The exception to that; see MarkVolatileTables().
+  // Of the texts that a group or DISTINCT takes as equal, every plan returns the same one.
+  bool has_reproducible_keys = false;
+  // Rows that are equal in `order` have the same order in every plan. See BreakLimitTies().
+  bool has_tie_order = false;
   // What the subqueries after grouping read from this query. A column of a merged derived table can
   // be computed.
   ExpressionList subquery_inputs = {};
@@ -162,6 +166,12 @@ StatusOr<Expression> ConvertToMergedType(const Expression& value, const DataType
 // Returns what decides the group of `value`. That of a SET is its text, which can omit the member
 // ''.
 Expression MakeGroupKey(const Expression& value);
+
+// Returns whether different texts of `type` can be equal, as 'a' and 'A' or 'a' and 'a ' are.
+inline bool HasEqualTexts(const DataType& type) {
+  return type.IsString() && !type.HasMembers() && !type.IsBinaryString() &&
+         type.collation != Collation::kUtf8mb4NoPadBin;
+}
 
 // Returns the type of a value that is computed from `type`. Drivers read TINYINT(1) as a boolean.
 inline DataType RemoveBooleanWidth(const DataType& type) {

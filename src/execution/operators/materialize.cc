@@ -141,9 +141,12 @@ class MaterializeOperator : public Operator {
       TL_RETURN_IF_ERROR(table.rows->SaveRow());
 
       const size_t size = table.charge.size() + table.rows->GetUsedSize();
-      table.is_abandoned =
-          node_.can_repeat_input && size > kMaxSmallTableSize && size > GetCacheSizeLimit();
-      if (table.is_abandoned) return StopRows();
+      if (node_.can_repeat_input && size > kMaxSmallTableSize && size > GetCacheSizeLimit()) {
+        // Another run can choose other tied rows, so it is only for a frame that cannot spill.
+        TL_ASSIGN_OR_RETURN(const io::Environment* environment, frame.GetSpillEnvironment());
+        table.is_abandoned = environment == nullptr;
+        if (table.is_abandoned) return StopRows();
+      }
       TL_ASSIGN_OR_RETURN(const io::Environment* environment, frame.CheckSpillThreshold(size));
       return environment == nullptr ? OkStatus() : SpillTable(table, frame, *environment);
     }));

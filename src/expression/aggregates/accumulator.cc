@@ -129,15 +129,16 @@ class DoubleSum final : public Accumulator {
 // MAX if `sign` is 1, MIN if it is -1, and the first value if it is 0.
 class Extreme final : public Accumulator {
  public:
-  Extreme(const DataType& argument, int sign) : sign_(sign) {
+  // If `compares_bytes`, the bytes decide between texts that their collation takes as equal.
+  Extreme(const DataType& argument, int sign, bool compares_bytes = false)
+      : sign_(sign), compares_bytes_(compares_bytes) {
     // MIN and MAX compare ENUM and SET as text.
     result_type = sign == 0 ? argument.WithNullable(true) : MergeTypes(argument, DataType::Null());
     accepts_null = sign == 0;
   }
 
   void Accumulate(const Value& value, AggregateState& state) const override {
-    if (state.count++ == 0 ||
-        (sign_ != 0 && sign_ * CompareValues(value, state.value, result_type) > 0))
+    if (state.count++ == 0 || (sign_ != 0 && IsMoreExtreme(value, state.value)))
       state.value = value;
   }
 
@@ -169,7 +170,13 @@ class Extreme final : public Accumulator {
   }
 
  private:
+  bool IsMoreExtreme(const Value& value, const Value& other) const {
+    const int order = sign_ * CompareValues(value, other, result_type);
+    return order > 0 || (order == 0 && compares_bytes_ && value.GetString() < other.GetString());
+  }
+
   int sign_;
+  bool compares_bytes_;
 };
 
 template <typename Operation, uint64_t Identity>
@@ -328,6 +335,10 @@ size_t Accumulator::AccumulateVector(const ScalarVector& values,
 
 std::unique_ptr<Accumulator> MakeReproducibleAccumulator(FunctionId function,
                                                          const DataType& argument_type) {
+  if (argument_type.IsString() && (function == FunctionId::kMin || function == FunctionId::kMax)) {
+    return std::make_unique<Extreme>(argument_type, function == FunctionId::kMin ? -1 : 1,
+                                     /*compares_bytes=*/true);
+  }
   std::unique_ptr<Accumulator> accumulator = MakeAccumulator(function, argument_type);
   if (accumulator == nullptr || accumulator->conversion != Conversion::kDouble) return accumulator;
   return std::make_unique<Reproducible>(

@@ -96,6 +96,12 @@ bool HasTotalOrder(const LogicalQuery& query) {
 
 Status RemoveOrderDependence(LogicalQuery& query, SlotTable& slots) {
   if (query.limit && !HasTotalOrder(query)) BreakLimitTies(query, slots);
+  const auto has_equal_texts = [](const Expression& key) {
+    return logical::HasEqualTexts(key->type());
+  };
+  query.has_reproducible_keys =
+      std::ranges::any_of(query.group_keys, has_equal_texts) ||
+      (query.is_distinct && std::ranges::any_of(query.outputs, has_equal_texts, &Output::value));
   ExpressionList row_keys;
   // The rows of a sorted derived table keep its order.
   const bool is_sorted = query.from.HasOrderedSource();
@@ -125,13 +131,25 @@ bool HasSubqueryOfUngroupedColumn(const LogicalQuery& query) {
   });
 }
 
+// Such a list keeps the first of the texts that are equal.
+bool HasListOfDistinctTexts(const LogicalQuery& query) {
+  return std::ranges::any_of(query.aggregates, [](const plan::AggregateOutput& aggregate) {
+    const expression::AggregateCall& call = aggregate.function->call();
+    return call.function == expression::FunctionId::kGroupConcat && call.distinct &&
+           std::ranges::any_of(call.arguments, [](const Expression& argument) {
+             return logical::HasEqualTexts(argument->type());
+           });
+  });
+}
+
 bool MustRunOnce(const logical::CommonBlock& block) {
   const LogicalQuery& query = *block.copies[0];
   if (block.is_correlated || query.outputs.empty()) return false;
   // A join can start even a single reference again, which could then skip other rows.
   if (block.skips_locked_rows && query.limit) return true;
-  return block.copies.size() > 1 && (query.is_volatile || (query.limit && !HasTotalOrder(query)) ||
-                                     HasSubqueryOfUngroupedColumn(query));
+  return block.copies.size() > 1 &&
+         (query.is_volatile || (query.limit && !HasTotalOrder(query)) ||
+          HasSubqueryOfUngroupedColumn(query) || HasListOfDistinctTexts(query));
 }
 
 // Gives the tables of `shared` the locks that a locking clause has put on those of its `copy`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <vector>
 
@@ -55,18 +56,53 @@ std::vector<OrderKey> ListTieKeys(const LogicalQuery& query, const SlotTable& sl
   return keys;
 }
 
-// Returns the set operation, recursion or JSON_TABLE() whose order the rows of `query` have in
-// every plan, or null.
-const Source* FindSequentialSource(const LogicalQuery& query) {
-  if (!query.order.empty() || query.is_grouped || !query.windows.empty() ||
-      query.from.sources.size() != 1) {
-    return nullptr;
-  }
+// The sources of a join, apart from its subqueries.
+struct JoinOrder {
+  // Set operations, recursions, JSON_TABLE() and windows give their rows an order of their own.
+  std::vector<const Source*> sequential_sources;
+  // They identify the rows of the other sources. The sort is stable, so it keeps those orders.
+  std::vector<OrderKey> keys;
+};
+
+std::optional<JoinOrder> FindJoinOrder(const LogicalQuery& query, const SlotTable& slots);
+
+bool IsSequential(const Source& source, const SlotTable& slots) {
   using enum Source::Kind;
-  const Source& source = *query.from.sources[0];
-  if (source.kind == kDerived) return FindSequentialSource(*source.query);
-  return source.kind == kAppend || source.kind == kRecursion || source.kind == kJsonTable ? &source
-                                                                                          : nullptr;
+  if (source.kind != kDerived)
+    return source.kind == kAppend || source.kind == kRecursion || source.kind == kJsonTable;
+  return (!source.query->windows.empty() && !source.query->is_distinct) ||
+         FindJoinOrder(*source.query, slots);
+}
+
+void AddSources(const JoinGroup& group, const SlotTable& slots, JoinOrder& order) {
+  for (const SourcePointer& source : group.sources) {
+    if (source->is_subquery) continue;
+    if (source->kind == Source::Kind::kOuterJoin) {
+      AddSources(source->group, slots, order);
+    } else if (IsSequential(*source, slots)) {
+      order.sequential_sources.push_back(source.get());
+    } else if (source->kind == Source::Kind::kTable) {
+      for (const catalog::IndexColumn& part : source->table->GetPrimaryIndex().columns)
+        order.keys.push_back({slots.MakeReference(source->first_slot + part.position)});
+    } else {
+      for (const Slot slot : source->slots) order.keys.push_back({slots.MakeReference(slot)});
+    }
+  }
+}
+
+// Returns nothing unless the rows of `query` have the order of a sequential source.
+std::optional<JoinOrder> FindJoinOrder(const LogicalQuery& query, const SlotTable& slots) {
+  if (!query.order.empty() || query.is_grouped || !query.windows.empty()) return std::nullopt;
+  JoinOrder order;
+  AddSources(query.from, slots, order);
+  // A plan can join two such sources in either order, unless one reads the rows of other sources.
+  const auto independent_count = std::ranges::count_if(
+      order.sequential_sources, [](const Source* source) { return source->lateral_slots.empty(); });
+  if (order.sequential_sources.empty() || independent_count > 1 ||
+      (query.is_distinct && !order.keys.empty())) {
+    return std::nullopt;
+  }
+  return order;
 }
 
 void AppendSortKey(OrderKey key, LogicalQuery& query) {
@@ -80,16 +116,21 @@ void AppendSortKey(OrderKey key, LogicalQuery& query) {
 // BreakLimitTies(), also if the LIMIT belongs to an enclosing block.
 void BreakTies(LogicalQuery& query, const SlotTable& slots) {
   // Without sort keys, the rows of a sorted derived table keep its order.
-  if (query.outputs.empty() || query.is_volatile || query.from.sources.empty() ||
-      (query.order.empty() && query.from.HasOrderedSource())) {
+  if (query.has_tie_order || query.outputs.empty() || query.is_volatile ||
+      query.from.sources.empty() || (query.order.empty() && query.from.HasOrderedSource())) {
     return;
   }
   // Applications rely on that order, as in `... UNION ALL SELECT 'default' LIMIT 1`, and a sort
   // would not stop a recursion.
-  if (const Source* source = FindSequentialSource(query)) {
-    for (const auto* branches : {&source->branches, &source->steps}) {
-      for (const logical::Branch& branch : *branches) BreakTies(*branch.query, slots);
+  if (std::optional<JoinOrder> order = FindJoinOrder(query, slots)) {
+    for (const Source* source : order->sequential_sources) {
+      if (source->query != nullptr) BreakTies(*source->query, slots);
+      for (const auto* branches : {&source->branches, &source->steps}) {
+        for (const logical::Branch& branch : *branches) BreakTies(*branch.query, slots);
+      }
     }
+    for (OrderKey& key : order->keys) AppendSortKey(std::move(key), query);
+    query.has_tie_order = true;
     return;
   }
   if (query.order.empty() && !query.windows.empty() && !query.is_distinct) {

@@ -9,7 +9,8 @@ namespace twinleaf::optimizer {
 
 // If `query` has a LIMIT, appends sort keys until its tied rows have equal outputs. They follow the
 // index that has the order of `query`, if there is one, so that the scan still stops early.
-// A set operation or recursion without ORDER BY keeps its order, and its operands get the keys.
+// Without ORDER BY, the rows of a set operation, a recursion, JSON_TABLE() or a window keep their
+// order, also in a join, and the operands get the keys.
 void BreakLimitTies(LogicalQuery& query, const SlotTable& slots);
 
 // Calls BreakLimitTies() for all blocks of each subquery that `root` uses several times: through an

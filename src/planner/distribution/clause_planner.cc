@@ -1,6 +1,7 @@
 #include "planner/distribution/clause_planner.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "logical/volatile_tables.h"
@@ -29,6 +30,24 @@ StatusOr<Expression> ReuseVolatileValues(const Expression& value,
   });
 }
 
+// Returns the volatile outputs that an expression of ORDER BY uses through their aliases.
+ExpressionList ListVolatileSortOperands(const LogicalQuery& query,
+                                        const LogicalStatement& statement) {
+  ExpressionList operands;
+  // MySQL runs an assignment again for each use.
+  if (statement.volatile_call_count == 0 || statement.assigns_variables) return operands;
+  std::set<const expression::Expression*> nodes;
+  for (const OrderKey& key : query.order) {
+    for (const Expression& argument : key.value->arguments())
+      VisitNodes(*argument, [&](const expression::Expression& node) { nodes.insert(&node); });
+  }
+  for (const Output& output : query.outputs) {
+    if (nodes.contains(output.value.get()) && IsVolatile(output.value, statement))
+      operands.push_back(output.value);
+  }
+  return operands;
+}
+
 void ListArguments(expression::AggregateCall& call, std::vector<Expression*>* values) {
   for (Expression& argument : call.arguments) values->push_back(&argument);
   for (auto& key : call.order_by) values->push_back(&key.expression);
@@ -50,6 +69,7 @@ Status ClausePlanner::ApplyClauses(const LogicalQuery& query) {
   }
   for (const LogicalWindow& window : query.windows) TL_RETURN_IF_ERROR(ApplyWindow(window));
   if (query.is_distinct) TL_RETURN_IF_ERROR(ApplyDistinct(query));
+  TL_RETURN_IF_ERROR(ComputeSlots(ListVolatileSortOperands(query, statement_)).status());
   TL_ASSIGN_OR_RETURN(const auto keys, ComputeSortKeys(query.order));
   const double row_count = stream_.row_count;
   ApplyOrderAndLimit(keys, query.limit, stream_);
@@ -88,7 +108,27 @@ Status ClausePlanner::ApplyGrouping(const LogicalQuery& query) {
   TL_ASSIGN_OR_RETURN(ExpressionList keys, ApplyGroupingSets(query));
   plan::Aggregate aggregate{.aggregates = query.aggregates, .has_default_row = keys.empty()};
   TL_ASSIGN_OR_RETURN(aggregate.keys, ComputeSlots(MakeGroupKeys(std::move(keys))));
-  return ApplyAggregate(std::move(aggregate));
+  return ApplyGroupKeys(query, std::move(aggregate));
+}
+
+Status ClausePlanner::ApplyGroupKeys(const LogicalQuery& query, plan::Aggregate aggregate) {
+  // A key has the text of the group's first row, which depends on the plan. The text with the
+  // lowest bytes replaces it. That is an equal value, so the stream keeps its properties.
+  std::vector<Computation> replacements;
+  for (const Slot key : aggregate.keys) {
+    const Expression value = statement_.slots.MakeReference(key);
+    if (!query.has_reproducible_keys || !logical::HasEqualTexts(value->type())) continue;
+    const DataType bytes_type = DataType::Varchar(kLongTextLength, Collation::kUtf8mb4NoPadBin);
+    TL_ASSIGN_OR_RETURN(
+        expression::AggregatePtr lowest,
+        expression::MakeAggregate({.function = expression::FunctionId::kMin,
+                                   .arguments = {expression::MakeCast(value, bytes_type)}}));
+    const Slot slot = statement_.slots.Add(value->type(), "lowest key");
+    aggregate.aggregates.push_back({slot, std::move(lowest)});
+    replacements.push_back({key, statement_.slots.MakeReference(slot)});
+  }
+  TL_RETURN_IF_ERROR(ApplyAggregate(std::move(aggregate)));
+  return expressions_.ApplyProjection(std::move(replacements), stream_);
 }
 
 Status ClausePlanner::ApplyHaving(const LogicalQuery& query) {
@@ -107,7 +147,7 @@ Status ClausePlanner::ApplyDistinct(const LogicalQuery& query) {
     outputs.push_back(statement_.slots.MakeReference(output.slot));
   TL_ASSIGN_OR_RETURN(const plan::Slots slots, ComputeSlots(MakeGroupKeys(std::move(outputs))));
   const SlotSet keys(slots.begin(), slots.end());
-  return ApplyAggregate({.keys = {keys.begin(), keys.end()}});
+  return ApplyGroupKeys(query, {.keys = {keys.begin(), keys.end()}});
 }
 
 StatusOr<plan::Slots> ClausePlanner::ComputeSlots(const ExpressionList& values) {

@@ -30,6 +30,8 @@ class ClausePlanner {
   Status ApplyHaving(const LogicalQuery& query);
   Status ApplyWindow(const LogicalWindow& window);
   Status ApplyDistinct(const LogicalQuery& query);
+  // ApplyAggregate() for the GROUP BY or DISTINCT of `query`.
+  Status ApplyGroupKeys(const LogicalQuery& query, plan::Aggregate aggregate);
   Status ApplyAggregate(plan::Aggregate aggregate);
 
   LogicalStatement& statement_;

@@ -110,7 +110,9 @@ void ViewPlanner::RequireFirstSource(const Source& first, JoinGroup& group) {
 StatusOr<std::optional<Stream>> ViewPlanner::TryPlanInput(const LogicalQuery& query,
                                                           JoinGroup from) {
   const Source* source = FindAggregatedTable(from);
-  if (source == nullptr || ReadsOnlyIndexEnds(query, from)) return std::nullopt;
+  // A view keeps only one of the texts that are equal.
+  if (source == nullptr || query.has_reproducible_keys || ReadsOnlyIndexEnds(query, from))
+    return std::nullopt;
   std::vector<plan::ViewScan> candidates;
   for (uint32_t position = 0; position < source->table->materialized_views.size(); ++position) {
     if (!source->table->materialized_views[position].is_readable) continue;

@@ -41,6 +41,15 @@ class SpillingTest : public ServerFixture {
   }
 };
 
+TEST_F(SpillingTest, LargeCommonTableWithTiedRowsRunsOnce) {
+  SetMemoryBudget(kSmallBudget);
+  const size_t file_count = CountCreatedFiles();
+  EXPECT_EQ(Query("WITH r AS (SELECT id, note FROM t LIMIT 1500) SELECT COUNT(*), "
+                  "SUM(id + CRC32(note)) = (SELECT SUM(id + CRC32(note)) FROM r) FROM r"),
+            "1500,1");
+  EXPECT_GT(CountCreatedFiles(), file_count);
+}
+
 TEST_F(SpillingTest, QueriesHaveTheSameAnswersAsInMemory) {
   for (const char* query :
        {"SELECT id, note FROM t ORDER BY a DESC, id",
