@@ -16,7 +16,8 @@ Sylius and Shopware use temporary tables in migrations, and PrestaShop creates o
 
 The only shared state is the assignment of key ranges. Each aggregator thread records one block of 65,536 ids from 2^31 on in the catalog, with its
 node and boot. The master deletes a block's rows when that boot has ended. A node that is only declared down keeps its blocks, because it can come
-back with its sessions, which would then find their tables empty.
+back with its sessions, which would then find their tables empty. A removed node can come back too, so a
+[barrier for the block](../bugs/fixed/sql/removed-aggregator-reads-empty-table.md) precedes the deletion.
 
 Ids have 32 bits, and a hundred tables a second with three ids each would exhaust 2^31 of them in 83 days. So a thread reuses its ids, under three conditions:
 

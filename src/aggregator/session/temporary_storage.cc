@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <span>
 
+#include "access/temporary_blocks.h"
 #include "aggregator/catalog_entries.pb.h"
 #include "aggregator/sql_thread.h"
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "execution/table_codec.h"
@@ -16,8 +19,9 @@ namespace {
 using catalog::StorageId;
 
 constexpr const char* kBlocksKey = "temporary_ids";
-constexpr uint32_t kBlockSize = 1 << 16;
-constexpr uint32_t kBlockCount = 7 << 12;
+constexpr uint32_t kBlockSize = access::kTemporaryBlockSize;
+constexpr uint32_t kBlockCount = access::kTemporaryBlockCount;
+static_assert(catalog::kFirstTemporaryId == access::kFirstTemporaryTableId);
 // A deletion is a log record in every partition, so one serves all tables of this period.
 constexpr Duration kDeletionPeriod = std::chrono::seconds(5);
 
@@ -38,6 +42,25 @@ Status DeleteRows(std::vector<StorageId> first_ids, uint32_t id_count, access::D
     ranges.back().end = execution::MakeKeyPrefix(id + id_count);
   }
   return client.RaiseTableBarrier({catalog::kFirstTemporaryId, 0}, ranges);
+}
+
+// The tables of a block that is acquired after `catalog_version` have at least this version, and
+// those of an earlier owner have lower ones.
+uint64_t GetFirstTableVersion(uint64_t catalog_version) { return catalog_version << 32; }
+
+// An owner that was removed may still run, and must not find its tables empty.
+Status RaiseBlockBarriers(std::span<const StorageId> first_ids, SqlThread& thread) {
+  // An aggregator of an earlier version could acquire a block with table versions below its
+  // barrier.
+  if (thread.GetClusterVersion() < cluster_version::kSafetyFixes) return OkStatus();
+  const uint64_t version =
+      GetFirstTableVersion(thread.control().GetMap()->state().catalog().version());
+  for (const StorageId first_id : first_ids) {
+    const std::optional<TableId> barrier_id = access::FindBlockBarrierId(first_id);
+    if (barrier_id)
+      TL_RETURN_IF_ERROR(thread.data_client().RaiseTableBarrier({*barrier_id, version}, {}));
+  }
+  return OkStatus();
 }
 
 }  // namespace
@@ -94,24 +117,25 @@ StatusOr<StorageId> TemporaryStorage::AllocateId(MonotonicTime snapshot_time) {
 
 Status TemporaryStorage::AcquireBlock() {
   StorageId first_id = 0;
-  const Status status =
-      thread_.ChangeCatalog([&](const Metadata&, catalog::CatalogEditor& editor) -> Status {
-        const topology::Node* node = thread_.FindLocalNode();
-        TL_ASSIGN_OR_RETURN(TemporaryIdBlocks blocks, ReadBlocks(*thread_.control().GetMap()));
-        if (next_id_ != end_id_ || node == nullptr || blocks.owners().size() >= kBlockCount / 2)
-          return MakeError(errors::kRetryable,
-                           "This aggregator cannot get storage ids for temporary tables");
-        // A random block is unlikely to be one whose entry a forced election has lost.
-        do {
-          first_id = catalog::kFirstTemporaryId +
-                     (*thread_.environment().random)() % kBlockCount * kBlockSize;
-        } while (blocks.owners().contains(first_id));
-        TemporaryIdBlocks::Owner& owner = (*blocks.mutable_owners())[first_id];
-        owner.set_node_id(node->id());
-        owner.set_boot_id(node->boot_id());
-        editor.PutEntry(kBlocksKey, catalog::SerializeEntry(blocks));
-        return OkStatus();
-      });
+  const Status status = thread_.ChangeCatalog([&](const Metadata& metadata,
+                                                  catalog::CatalogEditor& editor) -> Status {
+    const topology::Node* node = thread_.FindLocalNode();
+    TL_ASSIGN_OR_RETURN(TemporaryIdBlocks blocks, ReadBlocks(*thread_.control().GetMap()));
+    if (next_id_ != end_id_ || node == nullptr || blocks.owners().size() >= kBlockCount / 2)
+      return MakeError(errors::kRetryable,
+                       "This aggregator cannot get storage ids for temporary tables");
+    // A random block is unlikely to be one whose entry a forced election has lost.
+    do {
+      first_id =
+          catalog::kFirstTemporaryId + (*thread_.environment().random)() % kBlockCount * kBlockSize;
+    } while (blocks.owners().contains(first_id));
+    TemporaryIdBlocks::Owner& owner = (*blocks.mutable_owners())[first_id];
+    owner.set_node_id(node->id());
+    owner.set_boot_id(node->boot_id());
+    editor.PutEntry(kBlocksKey, catalog::SerializeEntry(blocks));
+    next_table_version_ = std::max(next_table_version_, GetFirstTableVersion(metadata.version()));
+    return OkStatus();
+  });
   if (next_id_ != end_id_) return OkStatus();  // Another session was faster.
   TL_RETURN_IF_ERROR(status);
   next_id_ = first_id;
@@ -150,7 +174,10 @@ void TemporaryStorage::ReclaimBlocks() {
     io::SleepFiber(kDeletionPeriod);
     const std::vector<StorageId> first_ids = ListAbandonedBlocks();
     if (first_ids.empty()) return;
-    if (!DeleteRows(first_ids, kBlockSize, thread_.data_client()).ok()) continue;
+    if (!RaiseBlockBarriers(first_ids, thread_).ok() ||
+        !DeleteRows(first_ids, kBlockSize, thread_.data_client()).ok()) {
+      continue;
+    }
     const auto remove_blocks = [&](const Metadata&, catalog::CatalogEditor& editor) -> Status {
       TL_ASSIGN_OR_RETURN(TemporaryIdBlocks blocks, ReadBlocks(*thread_.control().GetMap()));
       for (const StorageId first_id : first_ids) blocks.mutable_owners()->erase(first_id);

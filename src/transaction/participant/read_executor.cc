@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "access/retry_reason.h"
+#include "access/temporary_blocks.h"
 #include "base/errors.h"
 #include "transaction/participant/read_context.h"
 #include "transaction/timed_wait.h"
@@ -100,8 +101,7 @@ bool IsExpectedToBeLong(const CachedProgram& program) {
 Status CheckSnapshotSchemaBarriers(const Snapshot::PinnedPartition& pinned,
                                    const CachedProgram& program) {
   const auto is_fenced = [&](const access::TableVersion& table) {
-    const auto fence = pinned.sealed_minimum_versions->find(table.table_id);
-    return fence != pinned.sealed_minimum_versions->end() && table.version < fence->second;
+    return table.version < GetMinimumVersion(*pinned.sealed_minimum_versions, table.table_id);
   };
   return std::ranges::any_of(program.tables, is_fenced)
              ? pinned.partition->schema_versions().CheckTables(program.tables)
@@ -111,6 +111,8 @@ Status CheckSnapshotSchemaBarriers(const Snapshot::PinnedPartition& pinned,
 // A snapshot that is older than a table's schema may lack the entries of a new index.
 Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgram& program) {
   for (const access::TableVersion& table : program.tables) {
+    // A temporary table gets another id when its definition changes.
+    if (access::FindBlockBarrierId(table.table_id)) continue;
     const auto fence = pinned.minimum_versions->find(table.table_id);
     // A former primary gets no fences. A table without one was in its first version.
     const bool has_later_barrier =

@@ -55,6 +55,20 @@ TEST_F(TemporaryTableTest, RowsAreDeletedAfterARestartOfTheAggregator) {
   EXPECT_EQ(CountStoredEntries(), 0);
 }
 
+TEST_F(TemporaryTableTest, RemovedAggregatorDoesNotFindItEmpty) {
+  auto& aggregator = cluster_->GetAggregator(4);
+  aggregator.SetPaused(true);
+  cluster_->RunFor(5s);
+  ASSERT_EQ(Connect(0)->Query(fmt::format("REMOVE AGGREGATOR '{}'", aggregator.name())), "OK");
+  cluster_->RunFor(10s);
+  aggregator.SetMapWithheld(true);
+  aggregator.SetPaused(false);
+  client_->SendQuery("SELECT COUNT(*) FROM scratch");
+  cluster_->RunFor(1s);
+  aggregator.SetMapWithheld(false);
+  EXPECT_THAT(client_->ReadAnswer(), StartsWith("ERROR 1213"));
+}
+
 TEST_F(TemporaryTableTest, ReusedStorageIsEmptyAlsoInAnOldSnapshot) {
   const auto other = Connect(4);
   EXPECT_EQ(other->Query("START TRANSACTION WITH CONSISTENT SNAPSHOT"), "OK");

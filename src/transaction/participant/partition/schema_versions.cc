@@ -3,10 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "access/temporary_blocks.h"
 #include "base/errors.h"
 #include "transaction/log/metadata.h"
 
 namespace twinleaf::transaction {
+
+uint64_t GetMinimumVersion(const MinimumSchemaVersions& barriers, TableId table_id) {
+  const auto barrier = barriers.find(access::FindBlockBarrierId(table_id).value_or(table_id));
+  return barrier != barriers.end() ? barrier->second : 0;
+}
 
 SchemaVersions::SchemaVersions(PartitionId partition_id, const storage::Metadata& metadata)
     : partition_id_(partition_id), change_logs_(metadata) {
@@ -19,10 +25,10 @@ SchemaVersions::SchemaVersions(PartitionId partition_id, const storage::Metadata
 
 Status SchemaVersions::CheckTables(std::span<const access::TableVersion> tables) const {
   for (const access::TableVersion& table : tables) {
-    const auto barrier = minimum_versions_->find(table.table_id);
-    if (barrier != minimum_versions_->end() && table.version < barrier->second) {
+    const uint64_t minimum_version = GetMinimumVersion(*minimum_versions_, table.table_id);
+    if (table.version < minimum_version) {
       return MakeError(errors::kStaleSchema, "table {} has version {}, but partition {} needs {}",
-                       table.table_id, table.version, partition_id_, barrier->second);
+                       table.table_id, table.version, partition_id_, minimum_version);
     }
   }
   return OkStatus();

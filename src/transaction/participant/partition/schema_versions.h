@@ -15,6 +15,9 @@ namespace twinleaf::transaction {
 // By table, the lowest version that the partition accepts. Tables without a barrier are absent.
 using MinimumSchemaVersions = absl::btree_map<TableId, uint64_t>;
 
+// Returns the lowest version of `table_id` that `barriers` admit.
+uint64_t GetMinimumVersion(const MinimumSchemaVersions& barriers, TableId table_id);
+
 // The schema version barriers of one partition, and the change logs that they have started.
 class SchemaVersions {
  public:
