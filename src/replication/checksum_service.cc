@@ -67,6 +67,8 @@ struct ChecksumService::Job {
 };
 
 void ChecksumService::StartChecksum(const topology::ChecksumRequest& request, Lsn lsn) {
+  if (context_->store->HasPendingIngestion(request.partition_id()))
+    return RefuseRequest(request, "a load or an index build is adding rows");
   const auto job = std::make_shared<Job>(
       Job{request,
           lsn,

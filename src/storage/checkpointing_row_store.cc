@@ -79,6 +79,7 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
   bool has_ingested = false;
   bool lacks_source = false;
   const bool is_valid = VisitMutations(batch, [&](const Mutation& mutation) {
+    if (!status.ok()) return;
     if (mutation.kind == Mutation::Kind::kMoveToRow) [[unlikely]] {
       const auto source = state.metadata.find(mutation.key);
       lacks_source |= source == state.metadata.end();
@@ -128,6 +129,11 @@ Status CheckpointingRowStore::RequireIngestion(PartitionId partition, const Muta
 
 void CheckpointingRowStore::SetIngestionListener(std::function<void()> listener) {
   ingestion_listener_ = std::move(listener);
+}
+
+bool CheckpointingRowStore::HasPendingIngestion(PartitionId partition) const {
+  const auto entry = partitions_.find(partition);
+  return entry != partitions_.end() && entry->second.ingestion_status != nullptr;
 }
 
 void CheckpointingRowStore::AdvanceLoad(PartitionId partition, access::LoadId load_id,

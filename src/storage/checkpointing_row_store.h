@@ -28,6 +28,7 @@ class CheckpointingRowStore : public RowStore {
   std::map<PartitionId, LogPosition> GetAppliedPositions() const final;
   Status Apply(PartitionId partition, LogPosition position, std::string_view batch) final;
   void SetIngestionListener(std::function<void()> listener) final;
+  bool HasPendingIngestion(PartitionId partition) const final;
   void AdvanceLoad(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
                    LoadCallback callback) final;
   const Metadata& GetMetadata(PartitionId partition) const final;

@@ -97,6 +97,9 @@ class RowStore : public RowReader {
   // that stage, and the caller applies the record again when the ingestion listener runs.
   virtual Status Apply(PartitionId partition, LogPosition position, std::string_view batch) = 0;
   virtual void SetIngestionListener(std::function<void()> listener) = 0;
+  // Returns whether a record of `partition` waits to be applied again. The store may then have a
+  // part of that record, although the applied position precedes it.
+  virtual bool HasPendingIngestion(PartitionId partition) const = 0;
 
   // Brings a load to `stage` in the background, and then runs `callback` on the loop. Fails with
   // errors::kRetryable if the partition lacks the marker of `stage`, and with an

@@ -414,7 +414,6 @@ def test_change_with_a_taken_new_name_has_no_effect(start_cluster):
     assert_known_bug_fixed(is_atomic, "the statement has failed, but the column is dropped")
 
 
-@known_bug("journal/bugs/open/replicas-differ-during-index-build.md", is_deterministic=False)
 def test_copies_are_equal_during_an_index_build(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
     with cluster.connect() as connection:
@@ -435,4 +434,4 @@ def test_copies_are_equal_during_an_index_build(start_cluster):
         checks = [pool.submit(repeat_statements, "CHECK REPLICAS") for _ in range(3)]
         repeat_statements("ALTER TABLE t ADD KEY (a)", "ALTER TABLE t DROP KEY a")
         results = {row[1] for check in checks for row in check.result()}
-    assert_known_bug_fixed("different" not in results, "CHECK REPLICAS reports different copies")
+    assert "different" not in results
