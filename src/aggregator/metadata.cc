@@ -55,6 +55,8 @@ StatusOr<MetadataPointer> MetadataCache::Decode(const topology::CatalogState& st
 }
 
 void PutGlobalVariable(std::string_view name, const Value& value, catalog::CatalogEditor& editor) {
+  const std::string key = fmt::format("{}{}", kVariablePrefix, name);
+  if (value.is_null()) return editor.DeleteEntry(key);
   GlobalVariable entry;
   entry.set_name(std::string(name));
   if (value.kind() == ValueKind::kString) {
@@ -64,7 +66,7 @@ void PutGlobalVariable(std::string_view name, const Value& value, catalog::Catal
   } else {
     entry.set_number(value.GetUint());
   }
-  editor.PutEntry(fmt::format("{}{}", kVariablePrefix, name), catalog::SerializeEntry(entry));
+  editor.PutEntry(key, catalog::SerializeEntry(entry));
 }
 
 }  // namespace twinleaf::aggregator

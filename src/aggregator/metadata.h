@@ -37,6 +37,7 @@ class MetadataCache {
 };
 
 // `value` has the type of the variable `name`.
+// A NULL `value` removes the stored one, so that the variable has its default.
 void PutGlobalVariable(std::string_view name, const Value& value, catalog::CatalogEditor& editor);
 
 }  // namespace twinleaf::aggregator

@@ -169,7 +169,7 @@ StatusOr<LogicalQueryPointer> CommonTableBinder::BindRecursion(const sql::Common
     if (output.column.type.id == TypeId::kNull) {
       output.column.type = DataType::Varchar(0, Collation::kBinary);
     }
-    output.column.type.nullable = true;
+    output.column.type = RemoveBooleanWidth(output.column.type).WithNullable(true);
     previous_slots.push_back(statement_.slots.Add(output.column.type, table.name + "." + name));
     recursive.columns.push_back(
         {.name = name, .value = statement_.slots.MakeReference(previous_slots.back())});

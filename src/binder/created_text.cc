@@ -1,5 +1,6 @@
 #include "binder/created_text.h"
 
+#include <optional>
 #include <utility>
 
 #include "expression/operands/operand.h"
@@ -14,17 +15,33 @@ bool IsCreatedText(const Expression& value) {
          value->coercibility() == Coercibility::kNumeric;
 }
 
-}  // namespace
-
-StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingState& state) {
-  if (state.IsStored() || state.collation == kDefaultCollation ||
-      state.collation == Collation::kBinary || !IsCreatedText(value)) {
-    return value;
+// Returns the collation that `value` lacks, if it is a created text.
+std::optional<Collation> FindMissingCollation(const Expression& value, const BindingState& state) {
+  // As in MySQL, that is the reader's also in a view.
+  const Collation collation = state.context.settings.connection_collation;
+  if (state.stored_expression_depth > 0 || collation == kDefaultCollation ||
+      collation == Collation::kBinary || !IsCreatedText(value)) {
+    return std::nullopt;
   }
   // The names of the system do not depend on the connection.
   if (value->IsCall({FunctionId::kDatabase, FunctionId::kUser, FunctionId::kCurrentUser,
                      FunctionId::kCurrentRole, FunctionId::kVersion, FunctionId::kCharset,
                      FunctionId::kCollation})) {
+    return std::nullopt;
+  }
+  // As in MySQL, UUID() is utf8mb3, so that its variable is comparable to any utf8mb4 column.
+  const bool is_utf8mb3 = value->IsCall(FunctionId::kUuid) &&
+                          GetCollationInfo(collation).character_set == CharacterSet::kUtf8mb4;
+  return is_utf8mb3 ? Collation::kUtf8mb3GeneralCi : collation;
+}
+
+}  // namespace
+
+StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingState& state) {
+  // The literals of a view with another collation would conflict with the result. The keys of a
+  // materialized view are encoded in the default collation.
+  if (!IsCreatedText(value) || state.collation != state.context.settings.connection_collation ||
+      (state.view != nullptr && state.view->materialized_table_id != 0)) {
     return value;
   }
   // The rules of coercion must still recognize a text that also stands for a number or a time.
@@ -33,16 +50,22 @@ StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingSta
       MakeFunctionSpecificOperand(value, expression::Conversion::kDouble) != nullptr) {
     return value;
   }
-  // As in MySQL, UUID() is utf8mb3, so that its variable is comparable to any utf8mb4 column.
-  const bool is_utf8mb3 = value->IsCall(FunctionId::kUuid) &&
-                          GetCollationInfo(state.collation).character_set == CharacterSet::kUtf8mb4;
-  const Collation collation = is_utf8mb3 ? Collation::kUtf8mb3GeneralCi : state.collation;
+  return ApplyConnectionCollationToText(std::move(value), state);
+}
+
+StatusOr<Expression> ApplyConnectionCollationToText(Expression value, const BindingState& state) {
+  const std::optional<Collation> collation = FindMissingCollation(value, state);
+  if (!collation) return value;
   // COLLATE or CAST would make the collation prevail over that of a column.
   return expression::MakeCall(
       FunctionId::kConcat,
       {std::move(value),
        expression::MakeConstant(Value::String(""),
-                                DataType::Varchar(0, collation).WithNullable(false))});
+                                DataType::Varchar(0, *collation).WithNullable(false))});
+}
+
+Collation GetResultCollation(const Output& output, const BindingState& state) {
+  return FindMissingCollation(output.value, state).value_or(output.column.type.collation);
 }
 
 const Expression& RemoveConnectionCollation(const Expression& value) {

@@ -8,8 +8,15 @@
 namespace twinleaf::binder {
 
 // If the function result `value` is such a text, returns it with the collation and coercibility of
-// a literal. Stored definitions keep the default collation, which their keys are encoded in.
+// a literal. The definitions of tables keep the default collation, which their keys are encoded in.
+// So does a text that also stands for a number or a time, as from DAYNAME(). It yields to the
+// collation of any other operand.
 StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingState& state);
+
+// The same without the last exception, for any `value` that is used only as a text.
+StatusOr<Expression> ApplyConnectionCollationToText(Expression value, const BindingState& state);
+// Returns the collation that this gives to `output` of a statement.
+Collation GetResultCollation(const Output& output, const BindingState& state);
 
 // Returns the argument of ApplyConnectionCollation() that gave `value`, or else `value`.
 const Expression& RemoveConnectionCollation(const Expression& value);

@@ -70,9 +70,10 @@ void ConvertStoredPredicates(const sql::ExpressionList& nodes, std::span<Express
 }
 
 StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, Scope& scope) {
-  if (node.window != nullptr) return windows_.BindWindowFunction(node, scope);
-  if (expression::IsAggregateName(node.name)) {
-    TL_ASSIGN_OR_RETURN(Expression result, BindAggregate(node, scope));
+  if (node.window != nullptr || expression::IsAggregateName(node.name)) {
+    TL_ASSIGN_OR_RETURN(Expression result, node.window != nullptr
+                                               ? windows_.BindWindowFunction(node, scope)
+                                               : BindAggregate(node, scope));
     return ApplyConnectionCollation(std::move(result), state_);
   }
   if (node.is_distinct || !node.order_by.empty()) {
@@ -86,6 +87,10 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
   const FunctionId function = expression::FindFunctionId(node.name);
   if (expression::kJsonFunctions.Contains(function))
     ConvertStoredPredicates(node.arguments, arguments);
+  if ((function == FunctionId::kCollation || function == FunctionId::kCharset) &&
+      arguments.size() == 1) {
+    TL_ASSIGN_OR_RETURN(arguments[0], ApplyConnectionCollationToText(arguments[0], state_));
+  }
   if (node.name == "grouping") {
     if (!scope.clause.allows_aggregates || !scope.select->with_rollup || arguments.empty()) {
       return MakeError(errors::kInvalidAggregateUse, "Invalid use of group function");

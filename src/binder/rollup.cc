@@ -103,7 +103,7 @@ class RollupBinder {
       TL_ASSIGN_OR_RETURN(is_rolled_up_.emplace_back(),
                           MakeCall(FunctionId::kLessOrEqual,
                                    {slots.MakeReference(rollup_.level), MakeInteger(index)}));
-      rollup_.keys.push_back(slots.Add(key->type().WithNullable(true),
+      rollup_.keys.push_back(slots.Add(RemoveBooleanWidth(key->type()).WithNullable(true),
                                        fmt::format("rollup key{}", index + 1),
                                        key->coercibility()));
     }

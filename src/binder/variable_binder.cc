@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "binder/created_text.h"
 #include "binder/expression_binder.h"
 #include "expression/coercion/coercion.h"
 #include "types/conversion.h"
@@ -60,6 +61,7 @@ StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, S
   }
   ++statement_.volatile_call_count;
   TL_ASSIGN_OR_RETURN(Expression value, expressions_.BindExpression(*node.arguments[0], scope));
+  TL_ASSIGN_OR_RETURN(value, ApplyConnectionCollationToText(std::move(value), state_));
   // As in MySQL, the variable of a field remains a string: a row can skip the assignment.
   assigned_variables_[node.name] =
       is_field && !value->type().IsString() ? field->second->type() : value->type();

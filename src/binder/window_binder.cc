@@ -153,8 +153,16 @@ StatusOr<Expression> WindowBinder::BindWindowFunction(const sql::Expression& nod
   TL_RETURN_IF_ERROR(statement_.ChargeWork(key_count * key_count / 64));
   const ExpressionList& arguments =
       function.aggregate ? function.aggregate->call().arguments : function.arguments;
-  function.slot = statement_.slots.Add(
-      type, node.name + "() over", expression::DeriveCollation(arguments, node.name).coercibility);
+  function.slot =
+      statement_.slots.Add(RemoveBooleanWidth(type), node.name + "() over",
+                           expression::DeriveCollation(arguments, node.name).coercibility);
+  // This comes last, because a conversion to text would change the coercibility.
+  if (function.aggregate == nullptr &&
+      (function.kind == WindowKind::kLag || function.kind == WindowKind::kLead)) {
+    for (Expression* value : {&function.arguments[0], &function.arguments[2]}) {
+      TL_ASSIGN_OR_RETURN(*value, ConvertToMergedType(*value, type));
+    }
+  }
   std::vector<LogicalWindow>& windows = scope.query->windows;
   TL_RETURN_IF_ERROR(statement_.ChargeWork(1 + windows.size() * windows.size() / 4));
   auto found = std::ranges::find_if(
@@ -204,8 +212,6 @@ StatusOr<DataType> WindowBinder::BindWindowCall(const sql::Expression& node, Sco
       if (type.IsString() && !type.IsBinaryString()) {
         type.collation = expression::DeriveCollation(arguments, node.name).collation;
       }
-      TL_ASSIGN_OR_RETURN(arguments[0], ConvertToMergedType(arguments[0], type));
-      TL_ASSIGN_OR_RETURN(arguments[2], ConvertToMergedType(arguments[2], type));
       return type.WithNullable(true);
     }
     case WindowKind::kFirstValue:

@@ -23,6 +23,7 @@ using catalog::Catalog;
 using catalog::Column;
 using catalog::Table;
 using catalog::TablePointer;
+using introspection::Syntax;
 using introspection::TableElement;
 using sql::QuoteIdentifier;
 using Clauses = std::vector<std::string>;
@@ -43,10 +44,6 @@ Table RemoveDistribution(Table table) {
 }
 
 // The text names the collation, so it does not depend on the table's.
-std::string FormatColumn(const Column& column, TimeZone time_zone = {}) {
-  return introspection::FormatColumn({}, column, time_zone);
-}
-
 // Returns the visible column of `old_table` whose values `column` takes over.
 std::optional<uint32_t> FindSourceColumn(const Table& old_table, const Table& table,
                                          const Column& column) {
@@ -111,11 +108,11 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
 class TableAlteration {
  public:
   TableAlteration(const Table& old_table, const Table& new_table, bool ignores_constraints,
-                  TimeZone time_zone)
-      : old_(old_table), new_(new_table), time_zone_(time_zone) {
+                  TimeZone time_zone, Syntax syntax)
+      : old_(old_table), new_(new_table), time_zone_(time_zone), syntax_(syntax) {
     AddColumnClauses();
-    const auto old_elements = introspection::ListTableElements(RemoveDistribution(old_));
-    const auto new_elements = introspection::ListTableElements(RemoveDistribution(new_));
+    const auto old_elements = introspection::ListTableElements(RemoveDistribution(old_), syntax);
+    const auto new_elements = introspection::ListTableElements(RemoveDistribution(new_), syntax);
     const auto is_unchanged = [&](const TableElement& element, const auto& others) {
       return (ignores_constraints && element.is_constraint) ||
              std::ranges::count(others, element.definition, &TableElement::definition) != 0;
@@ -141,6 +138,10 @@ class TableAlteration {
   Clauses last;
 
  private:
+  std::string FormatColumn(const Column& column, TimeZone time_zone = {}) const {
+    return introspection::FormatColumn({}, column, time_zone, syntax_);
+  }
+
   void AddColumnClauses() {
     std::set<uint32_t> unplaced_positions;
     for (const Column& column : new_.columns) {
@@ -187,6 +188,7 @@ class TableAlteration {
   const Table& old_;
   const Table& new_;
   const TimeZone time_zone_;  // Of the statements.
+  const Syntax syntax_;
 };
 
 class StatementCollector {
@@ -213,7 +215,7 @@ class StatementCollector {
     AddRenameStatement();
     for (const TablePointer& table : created_tables) {
       AddStatement(table->database,
-                   introspection::FormatCreateTable(RemoveDistribution(*table), {}));
+                   introspection::FormatCreateTable(RemoveDistribution(*table), {}, GetSyntax()));
     }
     for (const auto& [name, database] : new_.databases()) {
       for (const auto& [view_name, view] : database.views) AddViewStatement(view);
@@ -223,6 +225,9 @@ class StatementCollector {
 
  private:
   bool HasSessionSettings() const { return version_ >= cluster_version::kSafetyFixes; }
+  Syntax GetSyntax() const {
+    return HasSessionSettings() ? Syntax::kPortable : Syntax::kRelease040;
+  }
 
   bool IsVisible(const Catalog& catalog, TableId id) const {
     return FindVisibleTable(catalog, id, version_) != nullptr;
@@ -275,7 +280,8 @@ class StatementCollector {
     QuerySettings settings{.sql_mode_flags = HasSessionSettings() ? kNoAutoValueOnZero : 0,
                            .time = values.statement_time};
     if (!values.time_zone.is_utc()) settings.time_zone = values.time_zone.GetName();
-    const TableAlteration alteration(old_table, table, ignores_constraints, values.time_zone);
+    const TableAlteration alteration(old_table, table, ignores_constraints, values.time_zone,
+                                     GetSyntax());
     for (const Clauses* clauses : {&alteration.first, &alteration.main, &alteration.last}) {
       if (clauses->empty()) continue;
       AddStatement(old_table.database,
@@ -333,7 +339,7 @@ class StatementCollector {
         fmt::format(
             "CREATE OR REPLACE DEFINER=`root`@`localhost` SQL SECURITY INVOKER VIEW {} ({}) AS {}",
             uses_other_database ? QualifyName(view) : QuoteIdentifier(view.name),
-            fmt::join(columns, ","), view.query.text()),
+            fmt::join(columns, ","), introspection::FormatViewQuery(view, GetSyntax())),
         settings);
   }
 

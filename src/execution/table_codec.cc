@@ -9,6 +9,7 @@
 #include "execution/malformed_error.h"
 #include "types/format.h"
 #include "types/key_encoding.h"
+#include "types/message_text.h"
 #include "types/row_encoding.h"
 
 namespace twinleaf::execution {
@@ -245,8 +246,12 @@ std::string IndexCodec::FormatDuplicateMessage(RowView row) const {
   parts.reserve(index_->columns.size());
   for (const catalog::IndexColumn& column : index_->columns) {
     const DataType& type = table_->columns[column.position].type;
-    parts.push_back(
+    std::string& part = parts.emplace_back(
         FormatValue(TruncateValue(row[column.position], type, column.prefix_length), type));
+    if (!type.IsBinaryString() && type.id != TypeId::kBit) continue;
+    // MySQL omits the padding of BINARY.
+    if (type.id == TypeId::kChar) part.resize(std::max<size_t>(part.find_last_not_of('\0') + 1, 1));
+    part = EscapeBinaryString(part);
   }
   const std::string key = fmt::format("{}", fmt::join(parts, "-"));
   return fmt::format("Duplicate entry '{}' for key '{}.{}'",

@@ -58,6 +58,20 @@ bool MayUseTimeZone(const Expression& root) {
   return false;
 }
 
+bool IsAllowedInDefinition(const Expression& root) {
+  if (!root.HasAny(~unsigned{kUsesColumns})) return true;
+  if (root.HasAny(~unsigned{kUsesColumns | kUsesStatementTime})) return false;
+  // FROM_UNIXTIME() has kUsesStatementTime only because it depends on the time zone.
+  const Function* const function = root.definition().function;
+  if (function != nullptr && (function->flags & kUsesStatementTime) != 0 &&
+      !root.IsCall(kFromUnixtime)) {
+    return false;
+  }
+  return std::ranges::all_of(root.arguments(), [](const ExpressionPtr& argument) {
+    return IsAllowedInDefinition(*argument);
+  });
+}
+
 bool MayParseDate(const Expression& root) {
   const bool is_conversion =
       root.kind() == ExpressionKind::kCast || root.IsCall({kDate, kTimestamp});

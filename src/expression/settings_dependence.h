@@ -10,6 +10,10 @@ namespace twinleaf::expression {
 // Returns whether `root` converts a TIMESTAMP, or reads a time from a text that can have an offset.
 bool MayUseTimeZone(const Expression& root);
 
+// Returns whether `root` can be a generated column or a check. It then depends only on its row and
+// on settings such as the time zone.
+bool IsAllowedInDefinition(const Expression& root);
+
 // Returns whether `root` makes a date of a text or number of the row. The zero date settings of
 // sql_mode decide which of those are valid.
 bool MayParseDate(const Expression& root);

@@ -52,12 +52,19 @@ std::string QuoteInComment(const std::string& name) {
   return has_delimiter ? "0x" + FormatHex(name) : QuoteIdentifier(name);
 }
 
+std::string FormatStoredExpression(const std::string& text, Syntax syntax) {
+  const StatusOr<sql::ExpressionPointer> parsed = sql::ParseExpression(text);
+  if (!parsed.ok()) return text;
+  return sql::FormatExpression(
+      **parsed, {.default_introducer = "utf8mb4", .is_portable = syntax == Syntax::kPortable});
+}
+
 bool IsCollationPrinted(const CollationInfo& collation) {
   return !collation.is_default || collation.id == kDefaultCollation;
 }
 
-std::string FormatDefaultClause(const Column& column, TimeZone time_zone) {
-  const DefaultDescription description = DescribeDefault(column, time_zone);
+std::string FormatDefaultClause(const Column& column, TimeZone time_zone, Syntax syntax) {
+  const DefaultDescription description = DescribeDefault(column, time_zone, syntax);
   if (description.kind != DefaultDescription::Kind::kNone) return " DEFAULT " + description.clause;
   return column.type.nullable && column.type.id != TypeId::kText ? " DEFAULT NULL" : "";
 }
@@ -78,25 +85,25 @@ DefaultDescription DescribeLiteralDefault(const DataType& type, std::string text
   return {DefaultDescription::Kind::kLiteral, std::move(text), std::move(clause)};
 }
 
-std::string FormatIndex(const Table& table, const Index& index) {
+std::string FormatIndex(const Table& table, const Index& index, Syntax syntax) {
   std::vector<std::string> parts;
   for (const catalog::IndexColumn& part : index.columns) {
     const Column& column = table.columns[part.position];
-    parts.push_back(column.IsIndexExpression() ? "(" + FormatGeneration(column) + ")"
+    parts.push_back(column.IsIndexExpression() ? "(" + FormatGeneration(column, syntax) + ")"
                                                : QuoteIdentifier(column.name));
     if (part.prefix_length != 0) parts.back() += fmt::format("({})", part.prefix_length);
     if (part.is_descending) parts.back() += " DESC";
   }
   const bool is_declared_global = index.is_global && !table.RequiresGlobalIndex(index);
-  const std::string head =
-      IsPrimaryKey(index) ? "PRIMARY KEY"
-                          : fmt::format("{}{}KEY {}",
-                                        index.is_unique     ? "UNIQUE "
-                                        : index.is_fulltext ? "FULLTEXT "
-                                                            : "",
-                                        is_declared_global ? HideFromMysql("GLOBAL") + " " : "",
-                                        QuoteIdentifier(index.name));
-  return fmt::format("{} ({}){}{}{}", head, fmt::join(parts, ","),
+  const std::string head = IsPrimaryKey(index) ? "PRIMARY KEY"
+                                               : fmt::format("{}KEY {}",
+                                                             index.is_unique     ? "UNIQUE "
+                                                             : index.is_fulltext ? "FULLTEXT "
+                                                                                 : "",
+                                                             QuoteIdentifier(index.name));
+  // SQLAlchemy accepts a versioned comment only after the parts.
+  return fmt::format("{} ({}){}{}{}{}", head, fmt::join(parts, ","),
+                     is_declared_global ? " " + HideFromMysql("GLOBAL") : "",
                      index.is_declared_local ? " " + HideFromMysql("LOCAL") : "",
                      FormatComment(" COMMENT ", index.comment),
                      index.is_invisible ? " /*!80000 INVISIBLE */" : "");
@@ -118,12 +125,12 @@ std::string FormatForeignKey(const Table& table, const catalog::ForeignKey& key)
 
 }  // namespace
 
-std::vector<TableElement> ListTableElements(const Table& table) {
+std::vector<TableElement> ListTableElements(const Table& table, Syntax syntax) {
   std::vector<TableElement> elements;
   for (const Index* index : ListIndexes(table)) {
-    elements.push_back({FormatIndex(table, *index), IsPrimaryKey(*index)
-                                                        ? "PRIMARY KEY"
-                                                        : "KEY " + QuoteIdentifier(index->name)});
+    elements.push_back(
+        {FormatIndex(table, *index, syntax),
+         IsPrimaryKey(*index) ? "PRIMARY KEY" : "KEY " + QuoteIdentifier(index->name)});
   }
   const auto add_constraints = [&](const auto& constraints, const char* keyword, auto format) {
     const auto first_index = std::ssize(elements);
@@ -136,14 +143,15 @@ std::vector<TableElement> ListTableElements(const Table& table) {
   };
   add_constraints(table.foreign_keys, "FOREIGN KEY ",
                   [&](const catalog::ForeignKey& key) { return FormatForeignKey(table, key); });
-  add_constraints(table.checks, "CHECK ", [](const catalog::CheckConstraint& check) {
-    return fmt::format("CONSTRAINT {} CHECK ({}){}", QuoteIdentifier(check.name), check.expression,
+  add_constraints(table.checks, "CHECK ", [&](const catalog::CheckConstraint& check) {
+    return fmt::format("CONSTRAINT {} CHECK ({}){}", QuoteIdentifier(check.name),
+                       syntax == Syntax::kPortable ? FormatCheck(check) : check.expression,
                        check.is_enforced ? "" : " /*!80016 NOT ENFORCED */");
   });
   return elements;
 }
 
-DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone) {
+DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone, Syntax syntax) {
   using Kind = DefaultDescription::Kind;
   if (!column.default_expression.has_value() || column.IsGenerated()) return {};
   if (const std::optional<Value> timestamp = catalog::GetTimestampDefault(column)) {
@@ -154,7 +162,7 @@ DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone) {
   if (!parsed.ok()) return {Kind::kExpression, text, text};
   const sql::Expression& value = **parsed;
   if (column.HasExpressionDefault()) {
-    text = sql::FormatExpression(value, {.default_introducer = "utf8mb4"});
+    text = FormatStoredExpression(text, syntax);
     return {Kind::kExpression, EscapeExpression(text), "(" + text + ")"};
   }
   if (value.kind == sql::Expression::Kind::kFunction) {
@@ -165,11 +173,18 @@ DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone) {
   return DescribeLiteralDefault(column.type, column.type.IsNumeric() ? text : value.text);
 }
 
-std::string FormatGeneration(const Column& column) {
-  if (!column.IsGenerated()) return "";
-  const StatusOr<sql::ExpressionPointer> parsed = sql::ParseExpression(*column.default_expression);
-  return parsed.ok() ? sql::FormatExpression(**parsed, {.default_introducer = "utf8mb4"})
-                     : *column.default_expression;
+std::string FormatGeneration(const Column& column, Syntax syntax) {
+  return column.IsGenerated() ? FormatStoredExpression(*column.default_expression, syntax) : "";
+}
+
+std::string FormatCheck(const catalog::CheckConstraint& check) {
+  return FormatStoredExpression(check.expression, Syntax::kPortable);
+}
+
+std::string FormatViewQuery(const catalog::View& view, Syntax syntax) {
+  if (syntax != Syntax::kPortable) return view.query.text();
+  const StatusOr<sql::QueryPointer> parsed = sql::ParseQuery(view.query);
+  return parsed.ok() ? sql::FormatQuery(**parsed, {.is_portable = true}) : view.query.text();
 }
 
 std::string_view FormatGeneratedKind(const Column& column) {
@@ -228,7 +243,8 @@ std::string FormatCreateDatabase(const catalog::Database& database, bool if_not_
       IsCollationPrinted(collation) ? fmt::format(" COLLATE {}", collation.name) : "");
 }
 
-std::string FormatColumn(const Table& table, const Column& column, TimeZone time_zone) {
+std::string FormatColumn(const Table& table, const Column& column, TimeZone time_zone,
+                         Syntax syntax) {
   std::string text = fmt::format("{} {}", QuoteIdentifier(column.name), FormatType(column.type));
   if (column.type.HasMembers() || (column.type.IsString() && !column.type.IsBinaryString())) {
     const CollationInfo& collation = GetCollationInfo(column.type.collation);
@@ -237,7 +253,7 @@ std::string FormatColumn(const Table& table, const Column& column, TimeZone time
     if (!is_inherited || !collation.is_default) text += fmt::format(" COLLATE {}", collation.name);
   }
   if (column.IsGenerated()) {
-    text += fmt::format(" GENERATED ALWAYS AS ({}) {}", FormatGeneration(column),
+    text += fmt::format(" GENERATED ALWAYS AS ({}) {}", FormatGeneration(column, syntax),
                         FormatGeneratedKind(column));
   }
   if (!column.type.nullable) {
@@ -245,18 +261,19 @@ std::string FormatColumn(const Table& table, const Column& column, TimeZone time
   } else if (column.type.id == TypeId::kTimestamp) {
     text += " NULL";
   }
-  if (!column.IsGenerated()) text += FormatDefaultClause(column, time_zone);
+  if (!column.IsGenerated()) text += FormatDefaultClause(column, time_zone, syntax);
   if (column.on_update_expression) text += " ON UPDATE " + FormatCurrentTime(column.type);
   if (column.sequence_id != 0) text += " AUTO_INCREMENT";
   return text + FormatComment(" COMMENT ", column.comment);
 }
 
-std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
+std::string FormatCreateTable(const Table& table, TimeZone time_zone, Syntax syntax) {
   std::vector<std::string> lines;
   for (const Column& column : table.columns) {
-    if (!column.is_hidden) lines.push_back(FormatColumn(table, column, time_zone));
+    if (!column.is_hidden) lines.push_back(FormatColumn(table, column, time_zone, syntax));
   }
-  for (const TableElement& element : ListTableElements(table)) lines.push_back(element.definition);
+  for (const TableElement& element : ListTableElements(table, syntax))
+    lines.push_back(element.definition);
 
   std::string text = fmt::format("CREATE {}TABLE {} (\n  {}\n) ENGINE=InnoDB",
                                  table.is_temporary ? "TEMPORARY " : "",
@@ -291,7 +308,7 @@ std::string FormatCreateView(const catalog::View& view) {
       "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY DEFINER {}VIEW {} {} AS {}",
       QuoteIdentifier(user), QuoteIdentifier(host),
       view.materialized_table_id == 0 ? "" : HideFromMysql("MATERIALIZED") + " ",
-      QuoteIdentifier(view.name), FormatNames(view.column_names, ","), view.query.text());
+      QuoteIdentifier(view.name), FormatNames(view.column_names, ","), FormatViewQuery(view));
 }
 
 }  // namespace twinleaf::introspection

@@ -12,6 +12,10 @@
 // omitted.
 namespace twinleaf::introspection {
 
+// How expressions are written. MySQL refuses some of kRelease040, which remains for the binary log
+// of changes before cluster_version::kSafetyFixes.
+enum class Syntax : uint8_t { kPortable, kRelease040 };
+
 struct DefaultDescription {
   enum class Kind { kNone, kLiteral, kCurrentTime, kExpression };
 
@@ -21,7 +25,8 @@ struct DefaultDescription {
 };
 
 // The default of a TIMESTAMP column is shown in `time_zone`.
-DefaultDescription DescribeDefault(const catalog::Column& column, TimeZone time_zone);
+DefaultDescription DescribeDefault(const catalog::Column& column, TimeZone time_zone,
+                                   Syntax syntax = Syntax::kPortable);
 // Returns CURRENT_TIMESTAMP with the fractional digits of `type`.
 std::string FormatCurrentTime(const DataType& type);
 std::string_view FormatReferentialAction(catalog::ReferentialAction action);
@@ -43,16 +48,20 @@ struct TableElement {
   std::string reference;   // What follows DROP in ALTER TABLE.
   bool is_constraint = false;
 };
-std::vector<TableElement> ListTableElements(const catalog::Table& table);
+std::vector<TableElement> ListTableElements(const catalog::Table& table,
+                                            Syntax syntax = Syntax::kPortable);
 
 std::string FormatCreateDatabase(const catalog::Database& database, bool if_not_exists);
 std::string FormatColumn(const catalog::Table& table, const catalog::Column& column,
-                         TimeZone time_zone);
-std::string FormatCreateTable(const catalog::Table& table, TimeZone time_zone);
+                         TimeZone time_zone, Syntax syntax = Syntax::kPortable);
+std::string FormatCreateTable(const catalog::Table& table, TimeZone time_zone,
+                              Syntax syntax = Syntax::kPortable);
 std::string FormatCreateView(const catalog::View& view);
 
 // Returns the expression of a generated `column`, and an empty string for any other.
-std::string FormatGeneration(const catalog::Column& column);
+std::string FormatGeneration(const catalog::Column& column, Syntax syntax = Syntax::kPortable);
+std::string FormatCheck(const catalog::CheckConstraint& check);
+std::string FormatViewQuery(const catalog::View& view, Syntax syntax = Syntax::kPortable);
 // Returns "VIRTUAL" or "STORED".
 std::string_view FormatGeneratedKind(const catalog::Column& column);
 // Returns the expression `text` as information_schema shows it.

@@ -206,8 +206,10 @@ void GenerateKeyColumnUsage(MetadataSource& source, RowWriter& writer) {
   for (const Table* table : source.ListTables()) {
     for (const Index* index : ListIndexes(*table)) {
       for (size_t i = 0; index->is_unique && i < index->columns.size(); ++i) {
+        const catalog::Column& column = table->columns[index->columns[i].position];
+        if (column.is_hidden) continue;
         writer.AddRow({kCatalog, table->database, index->name, kCatalog, table->database,
-                       table->name, table->columns[index->columns[i].position].name, i + 1});
+                       table->name, column.name, i + 1});
       }
     }
     for (const ForeignKey* key : ListPublic(table->foreign_keys)) {
@@ -267,7 +269,8 @@ void GenerateReferentialConstraints(MetadataSource& source, RowWriter& writer) {
 void GenerateCheckConstraints(MetadataSource& source, RowWriter& writer) {
   for (const Table* table : source.ListTables()) {
     for (const catalog::CheckConstraint* check : ListPublic(table->checks)) {
-      writer.AddRow({kCatalog, table->database, check->name, check->expression});
+      writer.AddRow(
+          {kCatalog, table->database, check->name, EscapeExpression(FormatCheck(*check))});
     }
   }
 }
@@ -289,7 +292,7 @@ void GenerateViews(MetadataSource& source, RowWriter& writer) {
   for (const catalog::View* view : source.ListViews()) {
     const auto [user, host] = GetDefiner(*view);
     const bool is_readable = source.session().IsReadable(view->database, view->name);
-    writer.AddRow({kCatalog, view->database, view->name, is_readable ? view->query.text() : "",
+    writer.AddRow({kCatalog, view->database, view->name, is_readable ? FormatViewQuery(*view) : "",
                    "NONE", "NO", fmt::format("{}@{}", user, host), "DEFINER",
                    GetCollationInfo(kDefaultCollation).character_set_name,
                    GetCollationInfo(view->collation.value_or(kDefaultCollation)).name});

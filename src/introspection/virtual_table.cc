@@ -137,6 +137,7 @@ std::vector<const catalog::Table*> MetadataSource::ListTables() const {
 }
 
 std::vector<const catalog::View*> MetadataSource::ListViews() const {
+  if (catalog().FindTemporaryTable(scope_.database, scope_.name) != nullptr) return {};
   std::vector<const catalog::View*> views;
   for (const catalog::Database* database : ListDatabases()) {
     for (const auto& [name, view] : database->views) {

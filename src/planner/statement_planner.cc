@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "binder/created_text.h"
 #include "binder/quotient_digits.h"
 #include "expression/operands/operand.h"
 #include "planner/implicit_order.h"
@@ -104,7 +105,8 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
   body.root = OrderSmallResult(*bound, std::move(body.root), logical_);
   for (const Output& output : bound->outputs) {
     body.outputs.push_back(output.slot);
-    result_.columns.push_back(output.column);
+    result_.columns.emplace_back(output.column).type.collation =
+        binder::GetResultCollation(output, binder_.state());
   }
   SlotSet required(body.outputs.begin(), body.outputs.end());
   if (counts_found_rows && !is_evaluated_once) {

@@ -3,11 +3,14 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
+#include <map>
 #include <utility>
 
 #include "sql/grammar/rules.h"
 #include "types/format.h"
+#include "types/utf8.h"
 
 namespace twinleaf::sql {
 namespace {
@@ -56,6 +59,20 @@ struct Identifier {
   std::string_view name;
 };
 
+// The same for the name of a column or of a selected item.
+struct ColumnName {
+  std::string_view name;
+};
+
+// An item without an alias is named by its text, which MySQL need not accept as a view's alias.
+bool IsValidColumnName(std::string_view name) {
+  constexpr size_t kMaxLength = 64;
+  return !name.empty() && !name.ends_with(' ') && CountCharacters(name) <= kMaxLength &&
+         std::ranges::none_of(name, [](char byte) {
+           return byte == '\0' || static_cast<uint8_t>(byte) >= 0xf0;  // MySQL's names are utf8mb3.
+         });
+}
+
 class Formatter {
  public:
   explicit Formatter(const FormatOptions& options) : options_(options) {}
@@ -70,6 +87,15 @@ class Formatter {
  private:
   void WritePart(std::string_view text) { output_ += text; }
   void WritePart(const Identifier& identifier) { output_ += QuoteIdentifier(identifier.name); }
+
+  void WritePart(const ColumnName& column) {
+    if (!options_.is_portable || IsValidColumnName(column.name))
+      return Write(Identifier{column.name});
+    const size_t number =
+        replaced_names_.try_emplace(ToLowerAscii(column.name), replaced_names_.size() + 1)
+            .first->second;
+    Write(Identifier{fmt::format("Name_exp_item_{}", number)});
+  }
 
   template <typename Node>
   void WritePart(const std::shared_ptr<const Node>& node) {
@@ -87,7 +113,7 @@ class Formatter {
   }
 
   void WriteNameList(const std::vector<std::string>& names) {
-    for (size_t i = 0; i < names.size(); ++i) Write(i == 0 ? "" : ",", Identifier{names[i]});
+    for (size_t i = 0; i < names.size(); ++i) Write(i == 0 ? "" : ",", ColumnName{names[i]});
   }
 
   void WriteOptionalColumns(const std::vector<std::string>& names) {
@@ -171,6 +197,31 @@ class Formatter {
     }
   }
 
+  // Returns false unless `node` is a call that MySQL knows only by a syntax of its own.
+  bool TryWriteSpecialCall(const Expression& node) {
+    const ExpressionList& arguments = node.arguments;
+    if (!options_.is_portable || arguments.size() != 2) return false;
+    if (node.name == "ltrim" || node.name == "rtrim") {
+      Write(node.name == "ltrim" ? "trim(leading " : "trim(trailing ", arguments[1], " from ",
+            arguments[0], ")");
+    } else if (node.name == "member_of") {
+      Write("(", arguments[0], " member of (", arguments[1], "))");
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void WriteCast(const Expression& node) {
+    const Expression& value = *node.arguments[0];
+    const bool has_time_zone = options_.is_portable && value.kind == Kind::kFunction &&
+                               value.name == "at_time_zone" && value.arguments.size() == 2 &&
+                               value.arguments[1]->kind == Kind::kLiteral;
+    if (!has_time_zone) return Write("cast(", value, " as ", node.type, ")");
+    Write("cast(", value.arguments[0], " at time zone ", QuoteString(value.arguments[1]->text),
+          " as ", node.type, ")");
+  }
+
   void WriteMatch(const Expression& node) {
     Write("(match (", ExpressionList(node.arguments.begin(), node.arguments.end() - 1),
           ") against ((", node.arguments.back(), node.text.empty() ? ")))" : ") in boolean mode))");
@@ -213,7 +264,7 @@ class Formatter {
       case Kind::kStar:
         WriteDatabase(node.database);
         WriteQualifier(node.table);
-        return node.kind == Kind::kStar ? Write("*") : Write(Identifier{node.name});
+        return node.kind == Kind::kStar ? Write("*") : Write(ColumnName{node.name});
       case Kind::kDefault:
         return node.arguments.empty() ? Write("default") : Write("default(", node.arguments, ")");
       case Kind::kInsertedValue:
@@ -230,6 +281,7 @@ class Formatter {
         return WriteOperator(node);
       case Kind::kFunction:
         if (node.name == "match" && node.arguments.size() > 1) return WriteMatch(node);
+        if (TryWriteSpecialCall(node)) return;
         Write(node.name, "(");
         WriteArguments(node);
         Write(")");
@@ -238,7 +290,7 @@ class Formatter {
       case Kind::kCase:
         return WriteCase(node);
       case Kind::kCast:
-        return Write("cast(", node.arguments, " as ", node.type, ")");
+        return WriteCast(node);
       case Kind::kCollate:
         return Write("((", node.arguments, ") collate ", Identifier{node.name}, ")");
       case Kind::kRow:
@@ -349,7 +401,7 @@ class Formatter {
 
   void WritePart(const SelectItem& item) {
     Write(item.expression);
-    if (item.expression->kind != Kind::kStar) Write(" AS ", Identifier{item.name});
+    if (item.expression->kind != Kind::kStar) Write(" AS ", ColumnName{item.name});
   }
 
   void WritePart(const Select& select) {
@@ -405,6 +457,7 @@ class Formatter {
 
   const FormatOptions& options_;
   std::string output_;
+  std::map<std::string, size_t> replaced_names_;  // Numbers the invalid names, in lower case.
 };
 
 }  // namespace

@@ -21,6 +21,9 @@ struct FormatOptions {
   std::function<std::string(const std::string& name)> rename_database;
   // If set, a string without an introducer gets that of this character set.
   std::string_view default_introducer;
+  // If set, MySQL accepts the text too: it has no internal function names, and no alias that is
+  // invalid in a view. Such an alias is replaced, also where it is used.
+  bool is_portable = false;
 };
 
 std::string FormatExpression(const Expression& expression, const FormatOptions& options = {});

@@ -26,6 +26,11 @@ constexpr std::array<bool, 256> kIsWordByte = [] {
 
 bool IsWordByte(char byte) { return kIsWordByte[static_cast<uint8_t>(byte)]; }
 
+// MySQL removes spaces and semicolons from the end of a text, and then ignores one zero byte there.
+bool IsLastByte(const char* next, const char* end) {
+  return std::all_of(next, end, [](char byte) { return byte == ';' || IsSpace(byte); });
+}
+
 // `radix_letter` is x or b, in either case.
 bool AreDigitsOfRadix(std::string_view digits, char radix_letter) {
   const char* alphabet = (radix_letter | 0x20) == 'x' ? "0123456789abcdefABCDEF" : "01";
@@ -93,7 +98,7 @@ constexpr char kReservedWords[] =
 Token Lexer::ReadToken() {
   while (position_ != end_) {
     const char byte = *position_;
-    if (IsSpace(byte)) {
+    if (IsSpace(byte) || (byte == '\0' && IsLastByte(position_ + 1, end_))) {
       ++position_;
     } else if ((byte != '/' && byte != '-' && byte != '#' && byte != '*') || !SkipComment()) {
       break;

@@ -107,18 +107,47 @@ def test_dump_of_all_databases_has_all_rows(start_cluster, mysql_port):
                 assert query(target, "SELECT * FROM billing.t, shop.t") == [databases]
 
 
+def test_mysql_accepts_the_expressions_of_a_dump(cluster, connection, database, mysql_port):
+    long_item = " + ".join(["1"] * 20)
+    statements = [
+        "CREATE TABLE t (code CHAR(9), tags JSON, created TIMESTAMP,"
+        " short CHAR(9) AS (TRIM(LEADING '0' FROM code)),"
+        " label CHAR(9) DEFAULT (TRIM(TRAILING 'x' FROM 'axx')),"
+        " KEY ((TRIM(TRAILING '0' FROM code))), CHECK (code MEMBER OF (tags)),"
+        " CHECK (code REGEXP '^[0-9]+$'))",
+        """INSERT INTO t (code, tags) VALUES ('010', '["010"]')""",
+        f"CREATE VIEW v AS SELECT *, 'a ', '' FROM (SELECT {long_item}, short, label,"
+        " TRIM(LEADING '0' FROM code) FROM t) d",
+        "CREATE VIEW w AS SELECT CAST(created AT TIME ZONE '+00:00' AS DATETIME) AS utc FROM t",
+    ]
+    for statement in statements:
+        query(connection, statement)
+    options = ["--no-defaults", f"-h{HOST}", "-uroot"]
+    dump = run_program("mysqldump", *options, f"-P{cluster.mysql_ports[0]}", "-B", database)
+    definition = query(connection, "SHOW CREATE TABLE t")[0][1]
+    with pymysql.connect(host=HOST, port=mysql_port, user="root") as target:
+        query(target, "CREATE USER IF NOT EXISTS root@'%'")  # The view's definer.
+        query(target, "GRANT ALL ON *.* TO root@'%'")
+    for port in (cluster.mysql_ports[0], mysql_port):
+        run_program("mysql", *options, f"-P{port}", input=dump)
+        with pymysql.connect(host=HOST, port=port, user="root", database=database) as target:
+            assert query(target, "SELECT * FROM v") == [(20, "10", "a", "10", "a ", "")]
+            # myloader creates tables with this setting.
+            query(target, "SET NAMES binary")
+            query(target, "DROP TABLE t")
+            query(target, definition)
+
+
 @known_bug("journal/bugs/open/dump-refused-by-mysql.md")
 @pytest.mark.parametrize(
     ("statements", "error_number"),
     [
-        (["CREATE TABLE t (code CHAR(9), short CHAR(9) AS (TRIM(LEADING '0' FROM code)))"], 1582),
-        ([f"CREATE VIEW v AS SELECT {' + '.join(['1'] * 20)}"], 1166),
         (
             ["CREATE TABLE t (a INT, CONSTRAINT positive CHECK (a > 0))", "CREATE TABLE u LIKE t"],
             3822,
         ),
     ],
-    ids=["trim", "long-view-item", "copied-check"],
+    ids=["copied-check"],
 )
 def test_mysql_accepts_the_definitions_of_a_dump(
     cluster, connection, database, mysql_port, statements, error_number

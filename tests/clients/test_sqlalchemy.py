@@ -7,7 +7,6 @@ from alembic.operations import Operations
 from sqlalchemy import orm
 
 from tests.cluster.harness import HOST, query
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 Base = orm.declarative_base()
 
@@ -84,10 +83,9 @@ def test_reflection_after_a_migration(engine, login):
     assert "ix_orders_state" in [index["name"] for index in inspector.get_indexes("orders")]
 
 
-@known_bug("journal/bugs/open/global-index-is-not-reflected.md")
-@pytest.mark.filterwarnings("ignore:Unknown schema content")
 @pytest.mark.parametrize("engine", ["pymysql"], indirect=True)
 def test_global_index_is_reflected(engine, connection):
     query(connection, "CREATE TABLE t (id INT PRIMARY KEY, code INT, GLOBAL KEY by_code (code))")
-    names = [index["name"] for index in sa.inspect(engine).get_indexes("t")]
-    assert_known_bug_fixed(names == ["by_code"], f"the reflected indexes are {names}")
+    query(connection, "CREATE UNIQUE GLOBAL INDEX by_both ON t (code, id) COMMENT 'a' INVISIBLE")
+    indexes = {index["name"]: index["unique"] for index in sa.inspect(engine).get_indexes("t")}
+    assert indexes == {"by_both": True, "by_code": False}

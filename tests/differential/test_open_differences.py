@@ -17,25 +17,6 @@ def make_case(name, mark, *statements):
 # The last statement of each case differs.
 CASES = [
     make_case(
-        "create-select-beside-temporary-table",
-        known_bug("journal/bugs/open/temporary-table-hides-name.md"),
-        "CREATE TEMPORARY TABLE t (a INT)",
-        "CREATE TABLE t SELECT 1 AS b",
-    ),
-    make_case(
-        "columns-of-hidden-view",
-        known_bug("journal/bugs/open/temporary-table-hides-name.md"),
-        "CREATE VIEW t AS SELECT 1 AS b",
-        "CREATE TEMPORARY TABLE t (a INT)",
-        "SHOW COLUMNS FROM t LIKE 'b'",
-    ),
-    make_case(
-        "collation-of-day-name",
-        known_bug("journal/bugs/open/default-collation-of-some-results.md"),
-        "SET NAMES utf8mb4 COLLATE utf8mb4_bin",
-        "SELECT COLLATION(DAYNAME('2024-01-01'))",
-    ),
-    make_case(
         "update-to-default",
         known_bug("journal/bugs/open/update-to-default-keeps-generated-value.md"),
         "CREATE TABLE t (created TIMESTAMP, day DATE AS (DATE(created)) STORED)",
@@ -59,26 +40,9 @@ CASES = [
         "CHECKSUM TABLE t",
     ),
     make_case(
-        "index-on-left-of-text",
-        known_bug("journal/bugs/open/valid-expressions-refused-in-definitions.md"),
-        "CREATE TABLE t (body TEXT, KEY ((LEFT(body, 5))))",
-    ),
-    make_case(
         "generated-from-unixtime",
         known_bug("journal/bugs/open/valid-expressions-refused-in-definitions.md"),
         "CREATE TABLE t (seconds INT, created DATETIME AS (FROM_UNIXTIME(seconds)))",
-    ),
-    make_case(
-        "key-usage-of-expression",
-        known_bug("journal/bugs/open/hidden-column-in-key-usage.md"),
-        "CREATE TABLE t (name VARCHAR(9), UNIQUE KEY ((LOWER(name))))",
-        "SELECT COLUMN_NAME FROM information_schema.KEY_COLUMN_USAGE"
-        " WHERE TABLE_SCHEMA = DATABASE()",
-    ),
-    make_case(
-        "trailing-zero-byte",
-        known_bug("journal/bugs/open/trailing-zero-byte-is-refused.md"),
-        "SELECT 1\0",
     ),
     make_case(
         "ssl-version",
@@ -110,19 +74,6 @@ def test_result_equals_that_of_mysql(ports, database, statements):
     assert_known_bug_fixed(actual == expected, f"the result is {actual} instead of {expected}")
 
 
-@known_bug("journal/bugs/open/computed-tinyint-is-boolean.md")
-def test_computed_result_lacks_the_display_width_of_a_boolean(ports, database):
-    is_boolean = []
-    for port in ports:
-        with connect(port) as connection, connection.cursor() as cursor:
-            cursor.execute(f"CREATE TABLE {database}.t (status TINYINT(1))")
-            cursor.execute(f"SELECT ANY_VALUE(status) FROM {database}.t")
-            _, type_code, _, length, *_ = cursor.description[0]
-            is_boolean.append((type_code, length) == (pymysql.FIELD_TYPE.TINY, 1))
-    assert not is_boolean[0]
-    assert_known_bug_fixed(not is_boolean[1], "the result column is a TINYINT(1)")
-
-
 @known_bug("journal/bugs/open/reset-changes-active-roles.md")
 def test_reset_of_a_connection_keeps_the_active_roles(ports):
     roles = []
@@ -140,14 +91,12 @@ def test_reset_of_a_connection_keeps_the_active_roles(ports):
 
 
 @known_bug("journal/bugs/open/error-messages-have-raw-bytes.md")
-def test_duplicate_of_a_binary_key_is_escaped_in_the_message(ports, database):
+def test_incorrect_binary_value_is_escaped_in_the_message(ports):
     messages = []
     for port in ports:
         with connect(port) as connection:
-            query(connection, f"CREATE TABLE {database}.t (id BINARY(3) PRIMARY KEY)")
-            query(connection, f"INSERT INTO {database}.t VALUES (0x610062)")
-            outcome = execute(connection, f"INSERT INTO {database}.t VALUES (0x610062)")
-            assert outcome.error == pymysql.constants.ER.DUP_ENTRY
+            outcome = execute(connection, "SELECT UUID_TO_BIN(0x610062)")
+            assert outcome.error
             messages.append(outcome.message)
     assert "\0" not in messages[0]
     assert_known_bug_fixed("\0" not in messages[1], f"the message is {messages[1]!r}")

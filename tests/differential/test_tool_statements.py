@@ -6,6 +6,7 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import HOST, query
+from tests.differential.outcome import connect, execute
 
 SESSION_STATE_CHANGED = 0x4000
 # One statement on each line. "LOGIN name" continues in a new session of that account, and
@@ -224,6 +225,50 @@ def test_state_changes_are_flagged_as_in_mysql(mysql_port, cluster):
     expected = list_flags(mysql_port)
     assert any(expected)
     assert list_flags(cluster.mysql_ports[0]) == expected
+
+
+def test_zero_byte_can_end_a_statement(mysql_port, cluster):
+    statements = ["SELECT 1\0", "SELECT 1;\0", "SELECT 1 \0; ", "SELECT 1\0\0", "SELECT\0 1"]
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        with connect(port) as connection:
+            errors = [execute(connection, statement).error for statement in statements]
+        assert errors == [0, 0, 0, 1064, 1064]
+
+
+def test_messages_escape_binary_values(mysql_port, cluster):
+    def list_messages(port: int) -> list[object]:
+        with connect(port) as connection:
+            query(connection, "CREATE DATABASE messages")
+            query(connection, "USE messages")
+            query(connection, "CREATE TABLE t (a BINARY(4) UNIQUE, b BLOB, UNIQUE (b(9)))")
+            query(connection, "INSERT INTO t VALUES (0x61ff, 0x00610ac3a9)")
+            statements = ["INSERT INTO t (a) VALUES (0x61ff)", "INSERT INTO t (b) SELECT b FROM t"]
+            messages = [execute(connection, statement).message for statement in statements]
+            query(connection, "SELECT CAST(0x61ff00 AS DATE)")
+            return [*messages, query(connection, "SHOW WARNINGS")]
+
+    assert list_messages(cluster.mysql_ports[0]) == list_messages(mysql_port)
+
+
+def test_computed_results_lack_the_display_width_of_a_boolean(mysql_port, cluster):
+    statements = [
+        "SELECT status FROM t",
+        "SELECT ANY_VALUE(status) FROM t",
+        "SELECT status FROM t GROUP BY status WITH ROLLUP",
+        "SELECT FIRST_VALUE(status) OVER () FROM t",
+        "SELECT * FROM (SELECT NTH_VALUE(status, 2) OVER () FROM t) d",
+        "WITH RECURSIVE r AS (SELECT * FROM t UNION SELECT status + 1 FROM r) SELECT * FROM r",
+    ]
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        with connect(port) as connection, connection.cursor() as cursor:
+            cursor.execute("CREATE DATABASE widths")
+            cursor.execute("USE widths")
+            cursor.execute("CREATE TABLE t (status TINYINT(1))")
+            for statement in statements:
+                cursor.execute(statement)
+                _, type_code, _, length, *_ = cursor.description[0]
+                is_boolean = (type_code, length) == (pymysql.FIELD_TYPE.TINY, 1)
+                assert is_boolean == (statement == statements[0]), statement
 
 
 def test_short_uuids_ascend_and_differ_between_aggregators(cluster):

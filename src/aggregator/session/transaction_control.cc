@@ -30,8 +30,12 @@ bool TransactionControl::LocksAllReads() const {
 bool TransactionControl::HasAssignedReadCommitted() const {
   constexpr access::Isolation kReadCommitted = access::Isolation::kReadCommitted;
   if (IsOpen()) return has_assigned_isolation_ && isolation_ == kReadCommitted;
-  if (next_isolation_) return next_isolation_ == kReadCommitted;
-  return settings_->has_assigned_isolation && settings_->isolation == kReadCommitted;
+  return IsNextIsolationAssigned() &&
+         next_isolation_.value_or(settings_->isolation) == kReadCommitted;
+}
+
+bool TransactionControl::IsNextIsolationAssigned() const {
+  return next_isolation_ ? !is_next_isolation_default_ : settings_->has_assigned_isolation;
 }
 
 Status TransactionControl::PrepareStatement(bool is_write) {
@@ -74,8 +78,7 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
     if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
     if (statement.is_read_only) next_is_read_only_ = statement.is_read_only;
     // MySQL ignores the clause at any other level than its default, REPEATABLE READ.
-    if (statement.with_consistent_snapshot && !next_isolation_ &&
-        !settings_->has_assigned_isolation) {
+    if (statement.with_consistent_snapshot && !IsNextIsolationAssigned()) {
       next_isolation_ = access::Isolation::kRepeatableRead;
     }
     Begin();
@@ -135,7 +138,10 @@ Status TransactionControl::ConfigureNextTransaction(std::optional<access::Isolat
         errors::kTransactionInProgress,
         "Transaction characteristics can't be changed while a transaction is in progress");
   }
-  if (isolation) next_isolation_ = isolation;
+  if (isolation) {
+    next_isolation_ = isolation;
+    is_next_isolation_default_ = false;
+  }
   if (is_read_only) next_is_read_only_ = is_read_only;
   return OkStatus();
 }
@@ -159,7 +165,7 @@ void TransactionControl::ClearSavepoints() {
 
 void TransactionControl::Begin() {
   start_time_ = statement_start_time_;
-  has_assigned_isolation_ = next_isolation_ || settings_->has_assigned_isolation;
+  has_assigned_isolation_ = IsNextIsolationAssigned();
   isolation_ = std::exchange(next_isolation_, std::nullopt).value_or(settings_->isolation);
   is_read_only_ = std::exchange(next_is_read_only_, std::nullopt).value_or(settings_->is_read_only);
   has_accessed_data_ = false;

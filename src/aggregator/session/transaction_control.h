@@ -86,6 +86,9 @@ class TransactionControl {
   Status ConfigureNextTransaction(std::optional<access::Isolation> isolation,
                                   std::optional<bool> is_read_only);
 
+  // Makes the isolation level of that call count as the default, although it was set.
+  void ClearNextIsolationAssignment() { is_next_isolation_default_ = true; }
+
   // These drop what ConfigureNextTransaction() has set, as an assignment for the session does.
   void ResetNextIsolation() { next_isolation_.reset(); }
   void ResetNextAccessMode() { next_is_read_only_.reset(); }
@@ -100,6 +103,8 @@ class TransactionControl {
   locking::ResourceSet& used_resources() { return used_resources_; }
 
  private:
+  bool IsNextIsolationAssigned() const;
+
   struct Savepoint {
     std::string name;
     std::optional<uint64_t> id;  // None if the transaction had not accessed data yet.
@@ -120,6 +125,7 @@ class TransactionControl {
   TransactionTables tables_;
   locking::ResourceSet used_resources_;
   std::optional<access::Isolation> next_isolation_;
+  bool is_next_isolation_default_ = false;
   std::optional<bool> next_is_read_only_;
   access::Isolation isolation_ = access::Isolation::kReadCommitted;
   bool has_assigned_isolation_ = false;

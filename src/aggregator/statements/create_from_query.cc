@@ -97,7 +97,7 @@ StatusOr<bool> IsNameTaken(const sql::TableName& name, Session& session) {
   bool is_taken = false;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
     const catalog::Catalog& catalog = *session.metadata().catalog;
-    const catalog::TablePointer table = catalog.FindTable(name.database, name.name);
+    const catalog::TablePointer table = catalog.FindPermanentTable(name.database, name.name);
     is_taken = table != nullptr || catalog.FindView(name.database, name.name) != nullptr;
     if (!is_taken) return OkStatus();
     return execution::CheckSchemaVersions(

@@ -43,10 +43,11 @@ class VariableUpdate {
       }
       const SystemVariables& globals = session_->metadata().global_variables;
       TL_RETURN_IF_ERROR(AddSessionValue(scope, *variable, value.value_or(globals.Get(*variable))));
-      if (!value && name == kIsolationName && scope != sql::VariableScope::kDefault &&
-          !globals.settings().has_assigned_isolation) {
+      if (variable->name != kIsolationName) return OkStatus();
+      const bool is_default = !value && !globals.settings().has_assigned_isolation;
+      is_next_isolation_default_ = is_default;
+      if (is_default && scope != sql::VariableScope::kDefault)
         variables_.ClearIsolationAssignment();
-      }
       return OkStatus();
     }
     if (IsSessionOnly(name)) {
@@ -55,6 +56,11 @@ class VariableUpdate {
                        name);
     }
     TL_RETURN_IF_ERROR(CheckPrivileges(session_->account(), privilege::kSuper));
+    // A stored level counts as assigned, even if it equals the default.
+    if (!value && variable->name == kIsolationName) {
+      global_values_.emplace_back(variable->name, Value::Null());
+      return OkStatus();
+    }
     SystemVariables defaults;
     if (!value) value = defaults.Get(*variable);
     if (is_cluster_setting) return AddClusterSetting(*variable, *value);
@@ -86,6 +92,7 @@ class VariableUpdate {
     TransactionControl& transaction = session_->transaction();
     if (next_isolation_ || next_is_read_only_) {
       TL_RETURN_IF_ERROR(transaction.ConfigureNextTransaction(next_isolation_, next_is_read_only_));
+      if (next_isolation_ && is_next_isolation_default_) transaction.ClearNextIsolationAssignment();
     }
     if (cluster_change_.has_settings()) TL_RETURN_IF_ERROR(thread.SubmitChange(cluster_change_));
     if (archive_expiry_) TL_RETURN_IF_ERROR(SetLogArchiveExpiry(*archive_expiry_, *session_));
@@ -195,6 +202,7 @@ class VariableUpdate {
   SystemVariables variables_;
   std::set<const VariableDefinition*> assigned_variables_;  // Those of `variables_`.
   std::optional<access::Isolation> next_isolation_;
+  bool is_next_isolation_default_ = false;
   std::optional<bool> next_is_read_only_;
   bool enables_autocommit_ = false;
   bool stops_writes_ = false;

@@ -4,6 +4,7 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "types/message_text.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -22,12 +23,12 @@ Status ShowDiagnostics(const sql::ShowStatement& statement, const Request& reque
   if (statement.kind == Kind::kWarnings) {
     for (const Warning& warning : request.session.evaluation().warnings.stored()) {
       rows.push_back({Value::String(warning.level == Warning::Level::kNote ? "Note" : "Warning"),
-                      Value::Uint(warning.code), Value::String(warning.message)});
+                      Value::Uint(warning.code), Value::String(EscapeMessage(warning.message))});
     }
   }
   if (const Status& error = request.session.last_error(); !error.ok()) {
     rows.push_back({Value::String("Error"), Value::Uint(GetErrorCode(error).number),
-                    Value::String(GetMessage(error))});
+                    Value::String(EscapeMessage(GetMessage(error)))});
   }
   TL_ASSIGN_OR_RETURN(const uint64_t offset, EvaluateLimit(statement.limit.offset, 0, request));
   TL_ASSIGN_OR_RETURN(const uint64_t count,

@@ -33,6 +33,17 @@ StatusOr<uint32_t> FindKeyColumn(const Table& table, std::string_view name) {
 }
 
 // Returns `table`_`infix`_N, with N above that of every constraint so named.
+Status RefuseVirtualParentColumns(const catalog::ForeignKey& key, const Table& parent) {
+  for (const std::string& name : key.parent_columns) {
+    const std::optional<uint32_t> position = parent.FindColumn(name);
+    if (!position || !parent.columns[*position].IsVirtual()) continue;
+    return MakeError(errors::kVirtualColumnInForeignKey,
+                     "Foreign key '{}' references the virtual column '{}', which is not supported.",
+                     key.name, name);
+  }
+  return OkStatus();
+}
+
 template <typename Constraint>
 std::string MakeConstraintName(const Table& table, std::string_view infix,
                                const std::vector<Constraint>& constraints) {
@@ -178,6 +189,9 @@ Status AddForeignKey(const sql::ForeignKeyDefinition& definition, Table& table,
                      key.name);
   }
   if (parent != nullptr) TL_RETURN_IF_ERROR(ValidateReference(table, key, *parent));
+  // A dump of release 0.4.0, which turns the checks off, can have such a key.
+  if (parent != nullptr && builder.session().foreign_key_checks)
+    TL_RETURN_IF_ERROR(RefuseVirtualParentColumns(key, *parent));
   table.foreign_keys.push_back(std::move(key));
   return OkStatus();
 }

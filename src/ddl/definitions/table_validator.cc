@@ -9,6 +9,7 @@
 #include "ddl/definitions/generated_columns.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/names.h"
+#include "expression/settings_dependence.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -215,7 +216,7 @@ class TableValidator {
     const catalog::CheckConstraint& check = table_.checks[index];
     if (check.state != SchemaState::kPublic) return OkStatus();
     TL_ASSIGN_OR_RETURN(const auto condition, BindStoredExpression(check.expression, table_));
-    if (condition->HasAny(~unsigned{expression::kUsesColumns})) {
+    if (!expression::IsAllowedInDefinition(*condition)) {
       return MakeError(errors::kDisallowedCheckFunction,
                        "An expression of a check constraint '{}' contains a disallowed function.",
                        check.name);

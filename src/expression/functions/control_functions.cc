@@ -259,6 +259,8 @@ StatusOr<ExpressionPtr> BindNullIf(Definition definition) {
 StatusOr<ExpressionPtr> BindIdentity(Definition definition) {
   ExpressionList results = definition.arguments;
   definition.type = results[0]->type();
+  // Drivers read TINYINT(1) as a boolean.
+  if (definition.type.id == TypeId::kTinyInt) definition.type.length = 0;
   definition.coercibility = results[0]->coercibility();
   return std::make_shared<CoalesceNode>(std::move(definition), std::move(results));
 }

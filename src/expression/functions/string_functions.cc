@@ -55,6 +55,29 @@ DataType InferCountedString(const TypeInput& input) {
       input.collation);
 }
 
+// Returns the value of argument `index`, within the range of lengths, if it is a constant integer.
+std::optional<int64_t> GetConstantLength(const TypeInput& input, size_t index) {
+  if (index >= input.arguments.size() || !input.GetType(index).IsInteger()) return std::nullopt;
+  const std::optional<int64_t> length = GetConstantInteger(*input.arguments[index]);
+  if (!length) return std::nullopt;
+  return std::clamp<int64_t>(*length, -int64_t{kLongTextLength}, kLongTextLength);
+}
+
+DataType MakeLimitedStringType(int64_t length, std::optional<int64_t> limit, Collation collation) {
+  return MakeStringType(std::max<int64_t>(std::min(length, limit.value_or(length)), 0), collation);
+}
+
+DataType InferLeftOrRight(const TypeInput& input) {
+  return MakeLimitedStringType(input.GetLength(0), GetConstantLength(input, 1), input.collation);
+}
+
+DataType InferSubstring(const TypeInput& input) {
+  auto length = static_cast<int64_t>(input.GetLength(0));
+  const int64_t start = GetConstantLength(input, 1).value_or(1);
+  length = start < 0 ? std::min(length, -start) : length - std::max<int64_t>(start - 1, 0);
+  return MakeLimitedStringType(length, GetConstantLength(input, 2), input.collation);
+}
+
 DataType InferReplacement(const TypeInput& input) {
   const uint64_t factor = std::clamp<uint64_t>(input.GetLength(2), 1, kLongTextLength);
   return MakeStringType(std::min<uint64_t>(input.GetLength(0), kLongTextLength) * factor,
@@ -376,9 +399,9 @@ constexpr Function kFunctions[] = {
      kNeverNull},
     {FunctionId::kUpper, "upper ucase", "s", InferFirstString, ChangeCase<LetterCase::kUpper>},
     {FunctionId::kLower, "lower lcase", "s", InferFirstString, ChangeCase<LetterCase::kLower>},
-    {FunctionId::kLeft, "left", "si", InferFirstString, TakeLeft},
-    {FunctionId::kRight, "right", "si", InferFirstString, TakeRight},
-    {FunctionId::kSubstring, "substring substr mid", "si|i", InferFirstString, TakeSubstring},
+    {FunctionId::kLeft, "left", "si", InferLeftOrRight, TakeLeft},
+    {FunctionId::kRight, "right", "si", InferLeftOrRight, TakeRight},
+    {FunctionId::kSubstring, "substring substr mid", "si|i", InferSubstring, TakeSubstring},
     {FunctionId::kSubstringIndex, "substring_index", "sxi", InferFirstString, TakeSubstringByIndex},
     {FunctionId::kLocate, "locate position", "xs|i", InferInteger, Locate, kNeverNull},
     {FunctionId::kInstr, "instr", "sx", InferInteger, LocateInString, kNeverNull},

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "sql/statement_size.h"
+#include "types/utf8.h"
 
 namespace twinleaf::sql {
 namespace {
@@ -16,8 +17,9 @@ constexpr size_t kInitialTokenCapacity = 16;
 }  // namespace
 
 Status MakeSyntaxError(std::string_view text, size_t offset) {
+  const std::string_view rest = text.substr(offset);
   return MakeError(errors::kSyntax, "You have an error in your SQL syntax near '{}' at line {}",
-                   text.substr(offset, kQuotedTextSize),
+                   rest.substr(0, GetPrefixSize(rest, kQuotedTextSize)),
                    1 + std::count(text.begin(), text.begin() + offset, '\n'));
 }
 

@@ -642,14 +642,25 @@ def test_search_of_a_unique_prefix_blocks_only_equal_texts(sessions):
     assert get_error_number(sessions[1], "SET innodb_lock_wait_timeout = 1", insertion) == 1205
 
 
-@known_bug("journal/bugs/open/default-isolation-counts-as-assigned.md")
-def test_summary_locks_its_source_with_the_default_isolation_level(sessions):
+@pytest.mark.parametrize(
+    "assignments",
+    [
+        ["@@transaction_isolation = DEFAULT"],
+        [
+            "GLOBAL transaction_isolation = 'READ-COMMITTED'",
+            "GLOBAL transaction_isolation = DEFAULT",
+            "SESSION transaction_isolation = DEFAULT",
+        ],
+    ],
+    ids=["next", "global"],
+)
+def test_summary_locks_its_source_with_the_default_isolation_level(sessions, assignments):
     writer, reader = sessions[:2]
     query(writer, "CREATE TABLE t (id INT PRIMARY KEY, seller INT)")
     query(writer, "CREATE TABLE report (seller INT PRIMARY KEY, total INT)")
     query(writer, "INSERT INTO t VALUES (1, 7)")
-    query(writer, "SET @@transaction_isolation = DEFAULT")
+    for assignment in assignments:
+        query(writer, f"SET {assignment}")
     query(writer, "BEGIN")
     query(writer, "INSERT INTO report SELECT seller, COUNT(*) FROM t GROUP BY seller")
-    number = get_error_number(reader, "SELECT id FROM t FOR UPDATE NOWAIT")
-    assert_known_bug_fixed(number == LOCK_NOT_AVAILABLE, "the source row is not locked")
+    assert get_error_number(reader, "SELECT id FROM t FOR UPDATE NOWAIT") == LOCK_NOT_AVAILABLE

@@ -1,0 +1,15 @@
+# Two statements confused a temporary table with the name that it hides
+
+**Found by** an independent model-run test of the newer SQL features, and one of accounts and privileges.
+
+**Symptom.** With a temporary table `t`, `CREATE TABLE t SELECT ...` gets error 1050, and with `IF NOT EXISTS` it creates
+nothing. `SHOW COLUMNS` of a temporary table also lists the columns of a view with the same name.
+
+**Cause.** `IsNameTaken` in `create_from_query.cc` saw temporary tables, and `MetadataSource::ListViews` did not omit a hidden
+view.
+
+**Fix.** The first looks only for permanent tables, and the second omits the view.
+
+**Cost.** None.
+
+**Test.** `tests/sql/answers/temporary_tables.test`.
