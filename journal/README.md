@@ -131,11 +131,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECKSUM TABLE differs from MySQL's for equal rows (open)](bugs/open/checksum-differs-from-mysql.md)
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [With the binary log on, a commit reads old rows on a leaf's event loop (open)](bugs/open/commit-reads-disk-on-loop.md)
-- [Computed results keep the display width of TINYINT(1) (open)](bugs/open/computed-tinyint-is-boolean.md)
 - [One damaged block ends the binary log (open)](bugs/open/damaged-block-ends-binary-log.md)
 - [A solo leaf with a damaged block is never replaced (open)](bugs/open/damaged-solo-leaf-blocks-takeover.md)
-- [Some text results ignore the connection's collation (open)](bugs/open/default-collation-of-some-results.md)
-- [Two ways to set the default isolation level count as an assignment (open)](bugs/open/default-isolation-counts-as-assigned.md)
 - [A degraded leaf that a spare has replaced never takes over (open)](bugs/open/degraded-leaf-cannot-take-over.md)
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
 - [MySQL refuses some definitions of a dump (open)](bugs/open/dump-refused-by-mysql.md)
@@ -145,11 +142,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [A search for a frequent word gets error 1041 (open)](bugs/open/frequent-word-exceeds-memory.md)
 - [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
-- [Boolean searches with groups differ from MySQL's (open)](bugs/open/fulltext-group-order.md)
-- [A full-text prefix ignores accents in accent-sensitive collations (open)](bugs/open/fulltext-prefix-ignores-accents.md)
-- [SQLAlchemy and Alembic do not see GLOBAL indexes (open)](bugs/open/global-index-is-not-reflected.md)
 - [A read of gtid_executed ignores KILL (open)](bugs/open/gtid-executed-ignores-kill.md)
-- [KEY_COLUMN_USAGE lists the hidden column of an expression (open)](bugs/open/hidden-column-in-key-usage.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
 - [The generated ids of LOAD DATA need not be consecutive (open)](bugs/open/load-ids-not-consecutive.md)
@@ -169,8 +162,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
-- [A removed aggregator reads its temporary tables as empty (open)](bugs/open/removed-aggregator-reads-empty-table.md)
-- [CHECK REPLICAS reports equal copies as different during an index build (open)](bugs/open/replicas-differ-during-index-build.md)
 - [COM_RESET_CONNECTION replaces the active roles (open)](bugs/open/reset-changes-active-roles.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
@@ -187,8 +178,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A standby stops advancing at large rows (open)](bugs/open/standby-stalls-at-large-rows.md)
 - [Some log tails still prevent a takeover after a crash of both leaves (open)](bugs/open/tail-with-possible-effect-prevents-takeover.md)
-- [Two statements confuse a temporary table with the name that it hides (open)](bugs/open/temporary-table-hides-name.md)
-- [A statement that ends with a zero byte is refused (open)](bugs/open/trailing-zero-byte-is-refused.md)
 - [Some statements take an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
@@ -223,6 +212,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Names in account statements were not validated](bugs/fixed/clients/account-statement-names.md)
 - [The host % won over a pattern that starts with a wildcard](bugs/fixed/clients/any-host-precedes-pattern.md)
 - [A column name ran as SQL when a dump was loaded into MySQL](bugs/fixed/clients/column-name-ends-comment.md)
+- [Computed results kept the display width of TINYINT(1)](bugs/fixed/clients/computed-tinyint-is-boolean.md)
 - [CREATE USER sufficed to take over an administrator](bugs/fixed/clients/create-user-changes-administrator.md)
 - [A partitioned aggregator accepted a dropped account](bugs/fixed/clients/cut-off-aggregator-accepts-login.md)
 - [CREATE USER ... DEFAULT ROLE granted any role](bugs/fixed/clients/default-role-without-grant.md)
@@ -232,8 +222,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [mysqldump --all-databases wrote an empty dump](bugs/fixed/clients/dump-of-all-databases-was-empty.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
 - [SET GLOBAL stored the bits of a double](bugs/fixed/clients/global-double-variable.md)
+- [SQLAlchemy and Alembic did not see GLOBAL indexes](bugs/fixed/clients/global-index-is-not-reflected.md)
 - [New connections missed a completed SET GLOBAL](bugs/fixed/clients/global-variable-delay.md)
 - [A grant in the database `*` was global](bugs/fixed/clients/grant-in-wildcard-database.md)
+- [KEY_COLUMN_USAGE listed the hidden column of an expression](bugs/fixed/clients/hidden-column-in-key-usage.md)
 - [IDENTIFIED WITH left the old password valid](bugs/fixed/clients/identified-with-keeps-password.md)
 - [A driver committed half of a transaction after an error of COM_STMT_PREPARE](bugs/fixed/clients/ignored-prepare-error-cuts-transaction.md)
 - [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
@@ -262,6 +254,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SET_VAR hints were ignored](bugs/fixed/clients/statement-variable-scope.md)
 - [Accounts of one test module changed the results of another](bugs/fixed/clients/tests-share-accounts.md)
 - [Input over TLS had no backpressure](bugs/fixed/clients/tls-input-has-no-backpressure.md)
+- [A statement that ends with a zero byte was refused](bugs/fixed/clients/trailing-zero-byte-is-refused.md)
 - [A view with an unknown definer ran as the account that loaded it](bugs/fixed/clients/unknown-definer-became-loader.md)
 - [Any account could run `USE mysql`](bugs/fixed/clients/use-mysql-without-privilege.md)
 - [A view kept reading after REVOKE](bugs/fixed/clients/view-after-revoke.md)
@@ -480,6 +473,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
 - [A replica resumed in a new binary log](bugs/fixed/replication/replica-resumes-in-new-log.md)
+- [CHECK REPLICAS reported equal copies as different during an index build](bugs/fixed/replication/replicas-differ-during-index-build.md)
 - [A leaf filled its disk with a saved copy, and never started again](bugs/fixed/replication/saved-copy-fills-disk.md)
 - [A diverged copy was never rebuilt although its saved file fitted](bugs/fixed/replication/saved-copy-needs-double-space.md)
 - [After a second dump, a channel skipped transactions](bugs/fixed/replication/second-dump-skips-transactions.md)
@@ -558,11 +552,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A multi-row `DELETE` left orphans in a table without a primary key](bugs/fixed/sql/cascade-of-moved-row.md)
 - [A cascade of a shard key gave error 1452](bugs/fixed/sql/cascade-of-shard-key.md)
 - [Column names ignored case only for ASCII letters](bugs/fixed/sql/column-name-case.md)
+- [References to a common table chose different texts or tied rows](bugs/fixed/sql/common-table-equal-texts.md)
 - [Two references to a common table had different sums](bugs/fixed/sql/common-table-sums.md)
 - [Two references to a common table numbered its ties differently](bugs/fixed/sql/common-table-ties.md)
 - [JDBC read a computed TINYINT as a Boolean](bugs/fixed/sql/computed-boolean-length.md)
 - [A CHECK did not see the generated id](bugs/fixed/sql/constraint-on-generated-id.md)
 - [A DATE does not equal a text column that has a time of day](bugs/fixed/sql/date-compared-with-text-column.md)
+- [Some text results ignored the connection's collation](bugs/fixed/sql/default-collation-of-some-results.md)
 - [A default read a cast of the input instead of the stored value](bugs/fixed/sql/default-reads-cast-value.md)
 - [A default evaluated the inserted expression again](bugs/fixed/sql/default-repeated-inserted-expression.md)
 - [A DELETE of a parent and its children gave error 1451](bugs/fixed/sql/delete-children-with-parent.md)
@@ -580,6 +576,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SQL_CALC_FOUND_ROWS was refused with user-level locks](bugs/fixed/sql/found-rows-side-effects.md)
 - [A RANGE frame beyond the last date had only its peers](bugs/fixed/sql/frame-beyond-last-date.md)
 - [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
+- [Boolean searches with groups differed from MySQL's](bugs/fixed/sql/fulltext-group-order.md)
+- [A full-text prefix ignored accents in accent-sensitive collations](bugs/fixed/sql/fulltext-prefix-ignores-accents.md)
 - [Text that a function creates ignored `collation_connection`](bugs/fixed/sql/function-result-collation.md)
 - [A column that became generated kept its values](bugs/fixed/sql/generated-column-kept-old-values.md)
 - [No search used a global key with a prefix](bugs/fixed/sql/global-prefix-key-unused.md)
@@ -636,9 +634,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Statements that had MySQL's answer got error 1235](bugs/fixed/sql/refused-operand-mixes.md)
 - [Regular expressions corrupted binary strings](bugs/fixed/sql/regexp-binary-strings.md)
 - [REGEXP_INSTR saw the text before its position](bugs/fixed/sql/regexp-position.md)
+- [A removed aggregator read its temporary tables as empty](bugs/fixed/sql/removed-aggregator-reads-empty-table.md)
 - [A repeated local time split groups and broke the order](bugs/fixed/sql/repeated-hour-splits-groups.md)
 - [A repeated statement had its side effects twice](bugs/fixed/sql/repeated-side-effects.md)
 - [A repeated subquery lost the order of its `UNION`](bugs/fixed/sql/repeated-subquery-lost-its-order.md)
+- [A repeated subquery sorted the rows of a joined JSON_TABLE](bugs/fixed/sql/repeated-subquery-sorts-joined-rows.md)
 - [The uses of one subquery chose different tied rows](bugs/fixed/sql/repeated-subquery-ties.md)
 - [ROLLUP confused two keys with equal expressions](bugs/fixed/sql/rollup-equal-keys.md)
 - [ROLLUP returned a row for no input, and totals of another sample](bugs/fixed/sql/rollup-rows.md)
@@ -655,6 +655,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A quotient differed from itself across a subquery](bugs/fixed/sql/subquery-quotient-digits.md)
 - [A SUM of quotients lost its extra digits](bugs/fixed/sql/sum-of-quotients.md)
 - [ALTER TABLE changed the rows of a temporary table](bugs/fixed/sql/temporary-alter-changed-rows.md)
+- [Two statements confused a temporary table with the name that it hides](bugs/fixed/sql/temporary-table-hides-name.md)
 - [A time with a fraction was read as a date](bugs/fixed/sql/time-text-read-as-date.md)
 - [Time zone names were case-sensitive](bugs/fixed/sql/time-zone-name-case.md)
 - [One failed read made a time zone unknown](bugs/fixed/sql/time-zone-read-failure.md)
@@ -713,6 +714,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Counter updates of one row deadlocked when they added zero](bugs/fixed/transactions/counter-update-deadlock.md)
 - [A schema job's table lock made a client the victim of a deadlock](bugs/fixed/transactions/deadlock-through-table-lock.md)
 - [Idle holders of a shared lock hid a deadlock](bugs/fixed/transactions/deadlock-with-many-holders.md)
+- [Two ways to set the default isolation level counted as an assignment](bugs/fixed/transactions/default-isolation-counts-as-assigned.md)
 - [Detaching or stopping a leaf ended the snapshots on it](bugs/fixed/transactions/detach-ends-snapshots.md)
 - [Rows expired under `LOCK TABLES`](bugs/fixed/transactions/expiration-under-table-lock.md)
 - [Generated ids stayed below an explicit one after a failover](bugs/fixed/transactions/explicit-id-during-failover.md)
