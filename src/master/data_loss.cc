@@ -26,6 +26,14 @@ std::tuple<bool, bool, Epoch> RankCopy(const Copy& copy) {
   return {copy.in_sync(), WasComplete(copy), copy.in_sync() ? 0 : copy.drop_epoch()};
 }
 
+// Returns whether `leaf` is down, and a leaf with an empty disk has taken its name.
+bool IsDiskReplaced(const ClusterState& state, const Node& leaf) {
+  return leaf.is_down() && leaf.assignment() == Node::REMOVING &&
+         std::ranges::any_of(state.nodes(), [&](const Node& other) {
+           return other.id() != leaf.id() && other.name() == leaf.name();
+         });
+}
+
 // Returns the leaf, running or able to return, whose copy has lost the fewest writes, or null.
 const Node* FindSurvivingLeaf(const ClusterState& state, const Partition& partition,
                               const std::set<NodeId>& abandoned_ids) {
@@ -35,8 +43,7 @@ const Node* FindSurvivingLeaf(const ClusterState& state, const Partition& partit
   const Node* survivor = nullptr;
   for (const Copy& copy : partition.copies()) {
     const Node* leaf = FindNode(state, copy.node_id());
-    if (leaf == nullptr || abandoned_ids.contains(leaf->id()) ||
-        (leaf->is_down() && leaf->assignment() == Node::REMOVING)) {
+    if (leaf == nullptr || abandoned_ids.contains(leaf->id()) || IsDiskReplaced(state, *leaf)) {
       continue;
     }
     if (survivor == nullptr || rank(*leaf) > rank(*survivor)) survivor = leaf;
@@ -120,7 +127,13 @@ Status AbandonCopies(MapEditor& editor, const NodeChange& change, const Node& le
         copy != nullptr && abandoned_ids.contains(partition.primary_node_id());
     const bool is_awaited =
         copy != nullptr && copy->in_sync() && partition.refusal() != Partition::NO_REFUSAL;
-    if (!loses_primary && !is_awaited) continue;
+    if (!loses_primary && !is_awaited) {
+      // ForceCopies() prefers this stale copy to an emptied one for as long as the map lists it.
+      if (change.action() == NodeChange::REMOVE && partition.refusal() == Partition::EMPTY_COPY) {
+        RemoveCopy(leaf.id(), MakeLeafLookup(state), &partition);
+      }
+      continue;
+    }
     const Node* survivor = FindSurvivingLeaf(state, partition, abandoned_ids);
     if (survivor == nullptr) survivor = AddArchivedCopy(state, id, change);
     if (survivor == nullptr) {
@@ -152,6 +165,7 @@ Status AbandonCopies(MapEditor& editor, const NodeChange& change, const Node& le
 Status ForceCopies(MapEditor& editor, const NodeChange& change, const Node& leaf) {
   ClusterState& state = editor.state();
   int partition_count = 0;
+  const Node* awaited_leaf = nullptr;
   for (int id = 0; id < state.partitions_size(); ++id) {
     Partition& partition = *state.mutable_partitions(id);
     const Copy* copy = FindCopy(partition, leaf.id());
@@ -170,7 +184,14 @@ Status ForceCopies(MapEditor& editor, const NodeChange& change, const Node& leaf
     if (partition.refusal() != Partition::DIVERGED_COPY) {
       survivor = PreferLongestLog(state, id, survivor, change);
     }
+    if (survivor->is_down()) awaited_leaf = survivor;
     if (AcceptDataLoss(survivor->id(), MakeLeafLookup(state), &partition)) ++partition_count;
+  }
+  if (partition_count == 0 && awaited_leaf != nullptr) {
+    return MakeError(errors::kInvalidArgument,
+                     "the copies on '{0}' are empty, and leaf '{1}' has complete ones; start it, "
+                     "or run REMOVE LEAF '{1}' FORCE first if its disk is lost",
+                     leaf.name(), awaited_leaf->name());
   }
   if (partition_count == 0) {
     return MakeError(

@@ -12,8 +12,8 @@
 namespace twinleaf::master {
 
 // Makes each partition that waits for its in-sync copy on `leaf`, which must be down, continue from
-// its most recent other copy. Fails if that copy is on a leaf that is down, unless the leaf is
-// being removed or is among the `abandoned_ids` of the same command.
+// its most recent other copy. Fails if that copy is on a leaf that is down, unless the leaf
+// has returned with an empty disk or is among the `abandoned_ids` of the same command.
 Status AbandonCopies(MapEditor& editor, const topology::NodeChange& change,
                      const topology::Node& leaf, const std::set<NodeId>& abandoned_ids);
 

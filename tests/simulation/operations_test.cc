@@ -168,6 +168,31 @@ TEST_F(OperationsTest, RemovedLeafKeepsItsCopiesWhileTheirTargetsAreDown) {
   EXPECT_EQ(CountEvents("node_removed"), 2);
 }
 
+TEST_F(OperationsTest, ForceWaitsForALeafThatCrashedDuringItsRemoval) {
+  for (const bool is_disk_lost : {false, true}) {
+    StartCluster();
+    SimulatedNode& lost_leaf = cluster_->GetLeaf(0);
+    SimulatedNode& crashed_leaf = cluster_->GetLeaf(1);
+    for (const int index : {2, 3}) {
+      cluster_->fabric().SetBlocked(lost_leaf.name(), cluster_->GetLeaf(index).name(), true);
+    }
+    ASSERT_EQ(RemoveLeaves({lost_leaf.name(), crashed_leaf.name()}), OkStatus());
+    crashed_leaf.Kill();
+    cluster_->RunFor(seconds(8));
+    lost_leaf.Kill();
+    cluster_->RunFor(seconds(3));
+    EXPECT_THAT(GetMessage(RemoveLeaves({lost_leaf.name()}, /*force=*/true)),
+                HasSubstr(crashed_leaf.name()));
+    if (is_disk_lost) {
+      EXPECT_EQ(RemoveLeaves({lost_leaf.name(), crashed_leaf.name()}, /*force=*/true), OkStatus());
+    } else {
+      cluster_->StartNode(crashed_leaf);
+    }
+    ExpectHealthy();
+    EXPECT_EQ(CountEvents("data_loss_accepted") != 0, is_disk_lost);
+  }
+}
+
 TEST_F(OperationsTest, ForcedRemovalOfALostDiskKeepsTheLeafThatReplacedIt) {
   StartCluster({.witness_log_limit = 0});
   SimulatedNode& stale = cluster_->GetLeaf(0);

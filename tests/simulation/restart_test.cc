@@ -105,6 +105,19 @@ class RestartTest : public ControlPlaneFixture {
     return replaced;
   }
 
+  void RestartWithEmptyCopies(SimulatedNode& leaf) {
+    leaf.Kill();
+    for (const char* name : {"/data/shard-0/log", "/data/shard-0/rows"}) {
+      const std::vector<std::string> files =
+          leaf.disk().ListDirectory(name).value_or(std::vector<std::string>());
+      for (const std::string& file : files) {
+        ASSERT_EQ(leaf.disk().RemoveFile(fmt::format("{}/{}", name, file)), OkStatus());
+      }
+    }
+    cluster_->StartNode(leaf);
+    cluster_->RunFor(10s);
+  }
+
   Status ForceChange(NodeChange::Action action, const SimulatedNode& leaf) {
     topology::MapChange change;
     change.mutable_node()->set_action(action);
@@ -746,22 +759,33 @@ TEST_F(FullWitnessRestartTest, ForceDoesNotAttachAnEmptySpareBesideAnOldDisk) {
 TEST_F(FullWitnessRestartTest, ForcePrefersTheStalePartnerToAnEmptiedCopy) {
   StartPair();
   DropPartner();
-  leaf_->Kill();
-  for (const char* name : {"/data/shard-0/log", "/data/shard-0/rows"}) {
-    const std::vector<std::string> files =
-        leaf_->disk().ListDirectory(name).value_or(std::vector<std::string>());
-    for (const std::string& file : files) {
-      ASSERT_EQ(leaf_->disk().RemoveFile(fmt::format("{}/{}", name, file)), OkStatus());
-    }
-  }
-  cluster_->StartNode(*leaf_);
-  cluster_->RunFor(10s);
+  RestartWithEmptyCopies(*leaf_);
   EXPECT_EQ(GetErrorCode(ForceChange(NodeChange::ATTACH, *leaf_)), errors::kInvalidArgument);
   cluster_->StartNode(*partner_);
   cluster_->RunFor(2s);
   ASSERT_EQ(ForceChange(NodeChange::ATTACH, *leaf_), OkStatus());
   --write_count_;
   ExpectServiceWithin(5s);
+}
+
+TEST_F(RestartTest, ForceAttachesAnEmptiedCopyOnlyAfterTheForcedRemovalOfItsPartner) {
+  StartPair({.aggregator_count = 5, .leaf_count = 4});
+  for (const SimulatedNode* other : cluster_->leaves()) {
+    if (other != partner_) cluster_->fabric().SetBlocked(leaf_->name(), other->name(), true);
+  }
+  topology::MapChange removal;
+  removal.mutable_node()->set_action(NodeChange::REMOVE);
+  for (const SimulatedNode* leaf : {leaf_, partner_})
+    removal.mutable_node()->add_nodes(leaf->name());
+  ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), removal), OkStatus());
+  partner_->Kill();
+  cluster_->RunFor(8s);
+  RestartWithEmptyCopies(*leaf_);
+  ASSERT_EQ(GetState().partitions(0).refusal(), Partition::EMPTY_COPY);
+  EXPECT_THAT(GetMessage(ForceChange(NodeChange::ATTACH, *leaf_)), HasSubstr(partner_->name()));
+  EXPECT_EQ(ForceChange(NodeChange::REMOVE, *partner_), OkStatus());
+  EXPECT_EQ(ForceChange(NodeChange::ATTACH, *leaf_), OkStatus());
+  EXPECT_NE(GetState().partitions(0).loss_epoch(), 0);
 }
 
 // Every disk but the partner's is old, which no evidence can detect.
