@@ -130,8 +130,11 @@ bool IsNeeded(const ClusterState& state, const Node& node) {
       return other.node_id() != node.id() && IsCopyAvailable(other, MakeLeafLookup(state));
     };
     const topology::Copy* copy = FindCopy(partition, node.id());
-    return copy != nullptr && copy->in_sync() &&
-           std::ranges::none_of(partition.copies(), can_take_over);
+    // A stale copy that was complete can continue from the witness log, or by FORCE.
+    return copy != nullptr &&
+           (copy->in_sync()
+                ? std::ranges::none_of(partition.copies(), can_take_over)
+                : copy->boot_id() != 0 && NeedsCandidate(partition, MakeLeafLookup(state)));
   });
 }
 

@@ -221,6 +221,21 @@ TEST_F(DegradationTest, NewMasterKeepsTheLeafOutAndASpareReplacesIt) {
   EXPECT_EQ(cluster_->FindPartner(*partner_), cluster_->leaves().back());
 }
 
+TEST_F(DegradationTest, ReplacedLeafTakesOverIfItsPartnerIsLostDuringTheRebuild) {
+  StartLoadedCluster({.spare_count = 1});
+  const SimulatedNode& spare = *cluster_->leaves().back();
+  cluster_->fabric().SetBlocked(partner_->name(), spare.name(), true);
+  // The leaf stays degraded for a reason that needs no comparison with a partner.
+  leaf_->disk().SetCompactionError(MakeError(errors::kIo, "no space for a compaction"));
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("leaf_replaced") != 0; }));
+  partner_->Kill();
+  cluster_->RunFor(5s);
+  for (PartitionId id = 0; id < cluster_->GetMap().partition_count(); ++id) {
+    EXPECT_TRUE(cluster_->IsServing(id)) << id;
+  }
+  EXPECT_NE(CountEvents("recovered_from_witnesses"), 0);
+}
+
 TEST_F(DegradationTest, StarvedMasterHandsOverItsRole) {
   StartLoadedCluster();
   SimulatedNode& master = cluster_->GetMaster();
