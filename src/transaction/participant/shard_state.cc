@@ -76,6 +76,11 @@ const std::shared_ptr<Partition>& ShardState::FindServingPartition(PartitionEpoc
   return partition != nullptr && partition->AcceptsEpoch(target.epoch) ? partition : kNoPartition;
 }
 
+bool ShardState::IsJobThread(const Peer& peer) const {
+  const topology::Node* node = control->GetMap()->FindNode(peer.channel.endpoint().node_id);
+  return node == nullptr || node->role() == topology::Node::LEAF;
+}
+
 void ShardState::SendReply(Peer& peer, Reply& reply) const {
   if (reply.has_writes) peer.last_write_time = std::max(peer.last_write_time, last_commit_time);
   if (reply.timestamp == 0) reply.timestamp = clock.latest();

@@ -148,6 +148,11 @@ struct ShardState : EngineDependencies {
   // Returns null if the partition is not served here, or not for that epoch.
   const std::shared_ptr<Partition>& FindServingPartition(PartitionEpoch target) const;
 
+  // Returns whether `peer` may be the coordinator of a leaf's job thread. A restarted leaf asks
+  // only aggregators and witnesses for log positions, so a position that such a peer acts on in
+  // other partitions must be witnessed first.
+  bool IsJobThread(const Peer& peer) const;
+
   // Completes the fields that every reply has.
   void SendReply(Peer& peer, Reply& reply) const;
   void SendStatus(Peer& peer, uint64_t request_id, Status status) const;

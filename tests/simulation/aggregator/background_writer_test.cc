@@ -1,6 +1,10 @@
 // Row expiration, view merges and the batches of schema jobs follow the rules of clients' writes.
 
+#include <absl/strings/str_replace.h>
+
+#include "catalog/catalog.h"
 #include "tests/simulation/aggregator/cluster_fixture.h"
+#include "tests/simulation/harness/stored_entries.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -29,6 +33,12 @@ class BackgroundWriterTest : public ClusterFixture {
   std::string CountCartsAfter(Duration duration) {
     cluster_->RunFor(duration);
     return Connect(0)->Query("SELECT COUNT(*) FROM carts");
+  }
+
+  // Of partition 0. A query of the rows would itself give an aggregator the position.
+  uint64_t GetRequestCount(SimulatedNode& leaf) {
+    const topology::ClusterStatus status = cluster_->QueryStatus(leaf).value();
+    return status.partitions[0].copies.at(leaf.id()).request_count();
   }
 
   // Runs `statements` without foreign key checks, on a connection of their own.
@@ -121,21 +131,63 @@ TEST_F(BackgroundWriterTest, AStaleDiskWithoutTheBatchesOfAJobThreadDoesNotServe
   Execute(kCreateCarts);
   Execute(MakeCartInsertion(3s));
   SimulatedNode& leaf = cluster_->GetPrimary(0);
-  // A query of the rows would itself give an aggregator the position.
-  const auto get_request_count = [&] {
-    const topology::ClusterStatus status = cluster_->QueryStatus(leaf).value();
-    return status.partitions[0].copies.at(leaf.id()).request_count();
-  };
   cluster_->RunFor(2s);
   const simulated_io::SimulatedDisk::Image image = leaf.disk().CaptureImage();
-  const uint64_t request_count = get_request_count();
-  ASSERT_TRUE(cluster_->WaitUntil([&] { return get_request_count() > request_count; }));
+  const uint64_t request_count = GetRequestCount(leaf);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return GetRequestCount(leaf) > request_count; }));
   cluster_->RunFor(30ms);
   cluster_->FindPartner(leaf)->Kill();
   leaf.Kill();
   leaf.disk().RestoreImage(image);
   cluster_->StartNode(leaf);
   EXPECT_THAT(CountCartsAfter(20s), ::testing::StartsWith("ERROR 1213"));
+}
+
+// The job threads fail with their leaves, before any report has reached the master.
+TEST_F(BackgroundWriterTest, AStaleDiskDoesNotServeWithAPartOfAnUnreportedBatch) {
+  StartSqlCluster({.aggregator_count = 5});
+  // The leaves' periodic updates of the witnesses then do not coincide with the expiration.
+  cluster_->RunFor(1s);
+  for (SimulatedNode* other : cluster_->leaves()) {
+    other->Kill();
+    cluster_->StartNode(*other);
+  }
+  ExpectHealthy();
+  Execute(
+      "CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME, code INT AS (id * 7) STORED "
+      "UNIQUE) TTL = time + INTERVAL 1 DAY");
+  Execute(absl::StrReplaceAll(MakeCartInsertion(3s), {{"carts", "carts (id, time)"}}));
+  SimulatedNode& leaf = cluster_->GetPrimary(0);
+  SimulatedNode* partner = cluster_->FindPartner(leaf);
+  cluster_->RunFor(2s);
+  const simulated_io::SimulatedDisk::Image image = leaf.disk().CaptureImage();
+  for (SimulatedNode* other : cluster_->leaves()) other->disk().SetExtraLatency(3ms);
+  const uint64_t request_count = GetRequestCount(leaf);
+  for (const Duration deadline = cluster_->now() + 10s; GetRequestCount(leaf) == request_count;) {
+    ASSERT_LT(cluster_->now(), deadline);
+    cluster_->RunFor(1ms);
+  }
+  for (const SimulatedNode* other : cluster_->leaves()) {
+    cluster_->fabric().SetBlocked(other->name(), cluster_->GetMaster().name(), true);
+  }
+  cluster_->RunFor(150ms);
+  for (SimulatedNode* other : cluster_->leaves()) {
+    other->LosePower();
+    cluster_->fabric().BreakConnections(other->name(), cluster_->GetMaster().name());
+  }
+  cluster_->fabric().Heal();
+  leaf.disk().RestoreImage(image);
+  for (SimulatedNode* other : cluster_->leaves()) {
+    if (other != partner) cluster_->StartNode(*other);
+  }
+  EXPECT_THAT(CountCartsAfter(20s), ::testing::StartsWith("ERROR 1213"));
+  cluster_->StartNode(*partner);
+  EXPECT_EQ(CountCartsAfter(20s), "0");
+  const catalog::CatalogPointer catalog = catalog::Catalog::Decode(GetState().catalog()).value();
+  const auto check_entries = [&](access::DataClient& client) {
+    return simulation::CheckStoredEntries(client, *catalog);
+  };
+  EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(0), check_entries), OkStatus());
 }
 
 TEST_F(BackgroundWriterTest, AJobEndsWhileLeavesOfDifferentPairsAreSeparated) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "base/errors.h"
 #include "transaction/participant/commit/branch_records.h"
@@ -17,10 +18,38 @@ using State = Branch::State;
 // brings to a time slice of the loop, on both copies: a long one looks like a failure of the leaf.
 constexpr size_t kMaxPacedRequestCount = 256;
 constexpr size_t kMaxPacedBranchCount = 512;
+constexpr Duration kWitnessTimeout = std::chrono::seconds(1);
+
+// Suspends the fiber until the witnesses know the committed positions of the partitions of
+// `branches`. Returns a partition for which they may not, or null.
+const Partition* WaitUntilWitnessed(ShardState& shard, std::span<const BranchPointer> branches) {
+  struct Progress {
+    std::set<size_t> pending_indexes;
+    io::FiberEvent event;
+  };
+  const auto progress = std::make_shared<Progress>();
+  for (size_t i = 0; i < branches.size(); ++i) progress->pending_indexes.insert(i);
+  for (size_t i = 0; i < branches.size(); ++i) {
+    Partition& partition = *branches[i]->partition;
+    if (!partition.pipeline().WaitForLease()) return &partition;
+    shard.log->RunWhenWitnessed(partition.id(), [i, weak_progress = std::weak_ptr(progress)] {
+      const std::shared_ptr<Progress> awaited = weak_progress.lock();
+      if (awaited == nullptr) return;
+      awaited->pending_indexes.erase(i);
+      if (awaited->pending_indexes.empty()) awaited->event.Notify();
+    });
+  }
+  io::Timer timer(shard.environment.loop);
+  timer.Start(kWitnessTimeout, [&progress] { progress->event.Notify(); });
+  if (!progress->pending_indexes.empty()) progress->event.Wait();
+  const std::set<size_t>& indexes = progress->pending_indexes;
+  return indexes.empty() ? nullptr : branches[*indexes.begin()]->partition.get();
+}
 
 // Answers once each of `branches` has committed its record in `lsns`.
-void SendVotes(const Operation& operation, std::span<const BranchPointer> branches,
-               std::span<const Lsn> lsns) {
+void SendVotes(ShardState& shard, const Operation& operation,
+               std::span<const BranchPointer> branches, std::span<const Lsn> lsns,
+               bool needs_witnesses) {
   Reply reply;
   for (size_t i = 0; i < branches.size(); ++i) {
     Partition& partition = *branches[i]->partition;
@@ -29,6 +58,10 @@ void SendVotes(const Operation& operation, std::span<const BranchPointer> branch
     }
     reply.timestamp = std::max(reply.timestamp, branches[i]->prepare_timestamp);
     reply.partitions.push_back(partition.DescribePosition());
+  }
+  if (const Partition* partition =
+          needs_witnesses ? WaitUntilWitnessed(shard, branches) : nullptr) {
+    return operation.SendStatus(partition->MakeUnavailableError(errors::kInDoubt));
   }
   operation.SendReply(reply);
 }
@@ -168,7 +201,7 @@ void CommitExecutor::ExecuteCommitOnePhase(const Operation& operation,
   shard_->clock.ObserveTimestamp(request.clock);
   branches[0]->escrow.ReportCalls(request.last_dependent_call_number);
   const Lsn lsn = CommitBranch(*branches[0], {});
-  SendVotes(operation, branches, {&lsn, 1});
+  SendVotes(*shard_, operation, branches, {&lsn, 1}, /*needs_witnesses=*/false);
 }
 
 void CommitExecutor::PrepareBranches(const Operation& operation, const Prepare& request,
@@ -197,7 +230,8 @@ void CommitExecutor::PrepareBranches(const Operation& operation, const Prepare& 
       branch->partition->locks().OfferEarlyLockRelease(*branch);
     }
   }
-  SendVotes(operation, branches, lsns);
+  const Peer* peer = operation.FindPeer();
+  SendVotes(*shard_, operation, branches, lsns, peer != nullptr && shard_->IsJobThread(*peer));
 }
 
 Status CommitExecutor::ClaimBranches(TransactionId transaction,

@@ -31,6 +31,13 @@ bool FinalizeVote(Branch& branch, Action action) {
          branch.partition->pipeline().IsCommittedUnderLease(branch.vote_lsn);
 }
 
+// Only a transaction with one participant has an output.
+bool NeedsWitnesses(const ShardState& shard, const Peer& peer, const ResolveReply& reply) {
+  return (reply.state == TransactionState::kPrepared ||
+          reply.state == TransactionState::kCommitted) &&
+         reply.partition.output.empty() && shard.IsJobThread(peer);
+}
+
 }  // namespace
 
 void OutcomeResponder::HandleResolve(rpc::Endpoint sender, Peer* peer, const Resolve& request) {
@@ -133,14 +140,17 @@ ResolveReply OutcomeResponder::AnswerQuery(Partition& partition, const Resolve& 
 }
 
 void OutcomeResponder::SendReply(Requester requester, ResolveReply reply) {
-  if (!requester.is_leaf()) return shard_->FindPeer(requester.peer_id)->channel.Send(reply);
-  if (reply.state == TransactionState::kUnavailable) {
+  if (!requester.is_leaf()) {
+    Peer& peer = *shard_->FindPeer(requester.peer_id);
+    if (!NeedsWitnesses(*shard_, peer, reply)) return peer.channel.Send(reply);
+  } else if (reply.state == TransactionState::kUnavailable) {
     return shard_->SendToLeaf(requester.endpoint, reply);
   }
   // No aggregator learns this position, so the witnesses must be able to veto a stale disk image.
   reply.partition.output = {};
   shard_->log->RunWhenWitnessed(reply.partition.id, [this, requester, reply] {
-    shard_->SendToLeaf(requester.endpoint, reply);
+    if (requester.is_leaf()) return shard_->SendToLeaf(requester.endpoint, reply);
+    if (Peer* peer = shard_->FindPeer(requester.peer_id)) peer->channel.Send(reply);
   });
 }
 
@@ -156,6 +166,7 @@ void OutcomeResponder::SendPendingReply(const PendingReply& pending) {
     // The other participants will delete their outcomes, so the coordinator must be able to veto
     // a stale disk image that has only the prepare record.
     reply.partition = pending.partition->DescribePosition();
+    if (NeedsWitnesses(*shard_, *peer, reply)) return SendReply(pending.requester, reply);
     peer->channel.DeferMessage(reply);
   }
 }
