@@ -572,6 +572,50 @@ TEST_F(ReferenceRepairTest, NeedsNoParticularHealthyPair) {
       "zero");
 }
 
+// The pair of partition 0 has committed the write, and fails before the source of the repair hears
+// so.
+TEST_F(ReferenceRepairTest, WaitsForAWriteThatIsPreparedInItsSource) {
+  for (const char* statement : {"INSERT INTO names VALUES (0, 'new')",
+                                "UPDATE names SET name = 'new'", "DELETE FROM names"}) {
+    SCOPED_TRACE(statement);
+    StartWithTable(6);
+    const std::vector<SimulatedNode*> first_pair = {lost_leaf_, stale_leaf_};
+    lost_leaf_ = &FindLeafOfOtherPair();
+    stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
+    Execute("CREATE REFERENCE TABLE names (id INT PRIMARY KEY, name TEXT)");
+    if (statement[0] != 'I') Execute("INSERT INTO names VALUES (0, 'old')");
+    StopFirstLeaf();
+    const auto client = Connect(3);
+    ASSERT_EQ(client->Query("BEGIN"), "OK");
+    ASSERT_EQ(client->Query(statement), "OK 1");
+    for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetExtraLatency(5ms);
+    client->SendQuery("COMMIT");
+    cluster_->RunFor(3ms);
+    for (SimulatedNode* leaf : cluster_->leaves()) {
+      leaf->disk().SetExtraLatency({});
+      if (std::ranges::count(first_pair, leaf) != 0) continue;
+      cluster_->fabric().SetBlocked(GetCoordinator().name(), leaf->name(), true);
+    }
+    ASSERT_EQ(client->ReadAnswer(), "OK");
+    cluster_->RunFor(100ms);
+    for (SimulatedNode* leaf : first_pair) leaf->Kill();
+    RestartNode(GetCoordinator());
+    for (const SimulatedNode* leaf : cluster_->leaves()) {
+      cluster_->fabric().BreakConnections(GetCoordinator().name(), leaf->name());
+    }
+    cluster_->fabric().Heal();
+    LoseSecondLeaf();
+    SubmitForce();
+    cluster_->RunFor(10s);
+    EXPECT_THAT(GetState().repaired_table_ids(), ::testing::SizeIs(1));
+    for (SimulatedNode* leaf : first_pair) cluster_->StartNode(*leaf);
+    cluster_->RunFor(20s);
+    EXPECT_EQ(Query("SELECT COUNT(*), MIN(name) FROM t JOIN names ON names.id = amount"),
+              statement[0] == 'D' ? "0,NULL" : "100,new");
+    ExpectConsistentEntries();
+  }
+}
+
 TEST_F(ForcedTransactionTest, CutLoadIsReported) {
   Execute("CREATE TABLE loaded (id INT PRIMARY KEY, body TEXT)");
   std::string file;
