@@ -290,8 +290,11 @@ std::optional<EventText> FindReportedEvent(NodeId requester_id,
   if (change.kind() == topology::PartitionChange::REPORT_WITNESS_LOG_GAP &&
       partition.has_witness_log_gap()) {
     return EventText("witness_log_gap",
-                     "witnesses are full or have failed, so some writes are only on this leaf's "
-                     "disk; restore a second copy");
+                     partition.witness_log_epoch() == 0
+                         ? "the replica failed under release 0.3.0 or earlier, so later writes are "
+                           "only on this leaf's disk; restore a second copy"
+                         : "witnesses are full or have failed, so some writes are only on this "
+                           "leaf's disk; restore a second copy");
   }
   return std::nullopt;
 }

@@ -302,7 +302,8 @@ void ShardReplicator::HandleLogSynced() {
   for (auto& [id, copy] : copies_) {
     if (!copy.state.log.UpdateDurableLsn(log_writer_->durable_frame())) continue;
     if (copy.primary) copy.primary->HandleLogSynced();
-    if (copy.candidate) ScheduleAdvance();
+    if (copy.candidate || (copy.replica && copy.replica->IsReplayingWitnessLog()))
+      ScheduleAdvance();
     if (copy.replica) copy.replica->AdvanceCommit();
   }
   FinishCheckpoint();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "topology/migrations/unwitnessed_partition.h"
 
 namespace twinleaf::topology {
 namespace {
@@ -212,7 +213,10 @@ bool SetLossPoint(const PartitionChange& change, Partition* partition) {
 }
 
 bool SetWitnessLogGap(Partition* partition) {
-  if (partition->witness_log_epoch() == 0 || partition->has_witness_log_gap()) return false;
+  if (partition->has_witness_log_gap() ||
+      (partition->witness_log_epoch() == 0 && !PredatesWitnessLog(*partition))) {
+    return false;
+  }
   partition->set_has_witness_log_gap(true);
   return true;
 }
@@ -380,7 +384,7 @@ std::string_view DescribeRefusal(Partition::Refusal refusal) {
     case Partition::EMPTY_COPY:
       return "the leaf's copy is empty, because its disk is old or was damaged; start its partner. "
              "ATTACH LEAF ... FORCE then continues from the partner's copy, and from the empty one "
-             "only once the partner is removed";
+             "only after REMOVE LEAF ... FORCE of the partner";
     case Partition::DIVERGED_COPY:
       return "another copy has committed records that the primary lacks; choose one copy with "
              "ATTACH LEAF ... FORCE";

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "replication/restart/epoch_continuation.h"
 #include "replication/timing.h"
+#include "topology/migrations/unwitnessed_partition.h"
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
@@ -216,8 +217,9 @@ void Primary::AdvanceWitnesses(topology::PartitionChanges* request) {
   if (!is_boot_confirmed_ || (!IsStarted() && !is_only_copy_)) return;
   const topology::Partition& partition = context_->GetPartition(log_.id());
   if (const Epoch log_epoch = partition.witness_log_epoch();
-      log_epoch != 0 && !partition.has_witness_log_gap() &&
-      (gap_log_epoch_ == log_epoch || gap_detector_.HasGap(log_epoch))) {
+      !partition.has_witness_log_gap() &&
+      (log_epoch == 0 ? PredatesWitnessLog(partition)
+                      : gap_log_epoch_ == log_epoch || gap_detector_.HasGap(log_epoch))) {
     AddChange(*context_, log_.id(), PartitionChange::REPORT_WITNESS_LOG_GAP, 0, request);
   }
   const LogPosition started_position = witnesses_.HasWitnessLog()

@@ -61,9 +61,28 @@ void Replica::HandleLinkFailure(rpc::Endpoint endpoint) {
 
 bool Replica::CanOpenSession() {
   const topology::Partition& partition = context_->GetPartition(log_.id());
-  return snapshot_receiver_ == nullptr && partition.primary_epoch() == primary_epoch_ &&
+  return snapshot_receiver_ == nullptr && !witness_replay_ &&
+         partition.primary_epoch() == primary_epoch_ &&
          topology::FindCopy(partition, context_->local.node_id) != nullptr &&
          context_->IsEpochCurrent(log_) && !IsNominated();
+}
+
+// If the map needs a candidate, that object writes the log.
+bool Replica::CanReplayWitnessLog() const {
+  const topology::Partition& partition = context_->GetPartition(log_.id());
+  return partition.witness_log_epoch() != 0 && !GetOwnCopy().in_sync() &&
+         !NeedsCandidate(partition, MakeLeafLookup(context_->control->GetMap()->state())) &&
+         WitnessReplay::CanContinueStaleCopy(*context_, *copy_);
+}
+
+void Replica::AdvanceWitnessReplay() {
+  if (!witness_replay_) return;
+  if (CanReplayWitnessLog()) {
+    witness_replay_->QueryWitnesses();
+    if (!witness_replay_->ReplayCommittedPrefix() || !witness_replay_->HasAskedAll()) return;
+  }
+  witness_replay_.reset();
+  has_replayed_witness_log_ = true;
 }
 
 void Replica::HandleProbe(const PartitionMessage& section) {
@@ -73,8 +92,14 @@ void Replica::HandleProbe(const PartitionMessage& section) {
     return;
   }
   CloseSession();
+  if (probe.is_corrupt() && !has_replayed_witness_log_ && CanOpenSession() &&
+      CanReplayWitnessLog()) {
+    witness_replay_.emplace(context_, &log_);
+    context_->schedule_advance();
+  }
   needs_probe_ = !CanOpenSession();
   if (needs_probe_) return;
+  has_replayed_witness_log_ = false;
   session_ = section.session;
   received_size_ = total_size_ = 0;
   SendProbeReply(probe);
@@ -178,6 +203,7 @@ void Replica::CloseSession() {
 void Replica::Advance() {
   if (is_stopped_) return;
   if (copy_->is_corrupt && !GetOwnCopy().in_sync() && !has_requested_snapshot_) CloseSession();
+  AdvanceWitnessReplay();
   if (needs_probe_ && CanOpenSession()) {
     needs_probe_ = false;
     peer_->Send({PartitionMessage::Kind::kClose, log_.id()});

@@ -2,8 +2,10 @@
 #define TWINLEAF_REPLICATION_PAIR_REPLICA_H_
 
 #include <memory>
+#include <optional>
 
 #include "replication/catch_up/snapshot_receiver.h"
+#include "replication/restart/witness_replay.h"
 #include "replication/shard_context.h"
 
 namespace twinleaf::replication {
@@ -19,6 +21,7 @@ class Replica {
 
   Epoch primary_epoch() const { return primary_epoch_; }
   bool is_stopped() const { return is_stopped_; }
+  bool IsReplayingWitnessLog() const { return witness_replay_.has_value(); }
 
   // Refuses the primary from now on. Returns whether this object may be destroyed; if not, the
   // shard is advanced when it may.
@@ -44,6 +47,8 @@ class Replica {
   bool IsUnverified() const;
   bool IsNominated() const;
   bool CanOpenSession();
+  bool CanReplayWitnessLog() const;
+  void AdvanceWitnessReplay();
   void HandleProbe(const PartitionMessage& section);
   void SendProbeReply(const wire::Probe& probe);
   // Adds the first of the records that a restarted primary lacks.
@@ -71,6 +76,9 @@ class Replica {
   uint64_t received_size_ = 0;
   uint64_t total_size_ = 0;  // What the catch-up is expected to take, or zero if that is unknown.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
+  // Shortens the backlog that a primary with damaged rows must send. No session is open meanwhile.
+  std::optional<WitnessReplay> witness_replay_;
+  bool has_replayed_witness_log_ = false;  // Since the last session.
 };
 
 }  // namespace twinleaf::replication

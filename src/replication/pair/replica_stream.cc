@@ -56,6 +56,7 @@ void ReplicaStream::Probe(Epoch primary_epoch, std::optional<LogPosition> unveri
   state_ = State::kProbing;
   wire::Probe probe;
   probe.set_primary_epoch(primary_epoch);
+  probe.set_is_corrupt(copy_->is_corrupt);
   if (unverified_end) {
     EncodePosition(*unverified_end, probe.mutable_unverified_end());
     for (const LogPosition end : log_.GetEpochEnds()) EncodePosition(end, probe.add_epoch_ends());

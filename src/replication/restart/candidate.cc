@@ -23,19 +23,9 @@ Candidate::Candidate(ShardContext* context, PartitionLog* log)
       lease_timer_(context->environment.loop) {}
 
 bool Candidate::IsEligible(const ShardContext& context, const CopyState& copy) {
-  const topology::Partition& partition = context.GetPartition(copy.log.id());
-  if (!NeedsCandidate(partition, MakeLeafLookup(context.control->GetMap()->state()))) return false;
-  const topology::Copy* own = topology::FindCopy(partition, context.local.node_id);
-  if (own == nullptr || copy.is_corrupt || !context.IsBootRegistered() ||
-      context.IsMapOlderThan(copy.log)) {
-    return false;
-  }
-  // As in ClassifyDivergence(), the rows of an older copy can differ from what its log shows.
-  Epoch min_epoch = partition.loss_epoch();
-  if (own->boot_id() == 0) {
-    min_epoch = std::max({min_epoch, partition.uncompared_epoch(), partition.forced_epoch()});
-  }
-  return copy.log.committed().epoch >= min_epoch;
+  return NeedsCandidate(context.GetPartition(copy.log.id()),
+                        MakeLeafLookup(context.control->GetMap()->state())) &&
+         WitnessReplay::CanContinueStaleCopy(context, copy);
 }
 
 void Candidate::Advance(bool is_log_writable, topology::PartitionChanges* request) {

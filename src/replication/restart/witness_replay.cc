@@ -6,6 +6,7 @@
 
 #include "replication/restart/divergence.h"
 #include "replication/timing.h"
+#include "topology/partition_rules.h"
 #include "topology/witness_selection.h"
 
 namespace twinleaf::replication {
@@ -15,6 +16,21 @@ namespace {
 constexpr Duration kRefreshPeriod = std::chrono::seconds(1);
 
 }  // namespace
+
+bool WitnessReplay::CanContinueStaleCopy(const ShardContext& context, const CopyState& copy) {
+  const topology::Partition& partition = context.GetPartition(copy.log.id());
+  const topology::Copy* own = topology::FindCopy(partition, context.local.node_id);
+  if (own == nullptr || copy.is_corrupt || !context.IsBootRegistered() ||
+      context.IsMapOlderThan(copy.log)) {
+    return false;
+  }
+  // As in ClassifyDivergence(), the rows of an older copy can differ from what its log shows.
+  Epoch min_epoch = partition.loss_epoch();
+  if (own->boot_id() == 0) {
+    min_epoch = std::max({min_epoch, partition.uncompared_epoch(), partition.forced_epoch()});
+  }
+  return copy.log.committed().epoch >= min_epoch;
+}
 
 void WitnessReplay::QueryWitnesses() {
   const topology::Partition& partition = GetPartition();

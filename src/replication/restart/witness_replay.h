@@ -25,6 +25,9 @@ class WitnessReplay {
   WitnessReplay(ShardContext* context, PartitionLog* log, Epoch fence_epoch = 0)
       : context_(context), log_(log), fence_epoch_(fence_epoch) {}
 
+  // Returns whether the rows of `copy`, which is not in sync, can be continued with such records.
+  static bool CanContinueStaleCopy(const ShardContext& context, const CopyState& copy);
+
   void QueryWitnesses();
 
   // Returns whether each witness that is up has answered or failed to.

@@ -42,6 +42,7 @@ void WitnessClient::SendUpdate(NodeId witness_id, const WitnessUpdate& update,
   Link& link = links_[witness_id];
   Progress& progress = link.partitions[update.entry.partition];
   WitnessUpdate& requested = progress.requested;
+  if (log != nullptr && requested.epoch != update.epoch) RewindRecords(link, progress, *log);
   const bool is_new = !std::exchange(progress.is_requested, true) ||
                       !requested.entry.state.Covers(update.entry.state) ||
                       requested.epoch != update.epoch;
@@ -64,6 +65,17 @@ void WitnessClient::SendUpdate(NodeId witness_id, const WitnessUpdate& update,
 void WitnessClient::QueuePartition(Link& link, Progress& progress) {
   if (std::exchange(progress.is_queued, true)) return;
   link.queued_partitions.push_back(progress.requested.entry.partition);
+}
+
+// A candidate's fence drops the updates of an earlier epoch without an answer. The witness would
+// refuse their successors, which looks as if it were full.
+void WitnessClient::RewindRecords(Link& link, Progress& progress, const PartitionLog& log) {
+  if (!progress.queued_batches.empty()) {
+    progress.next_lsn = progress.requested.range.first_lsn;
+    link.queued_size -= std::min(link.queued_size, progress.queued_batches.size());
+    progress.queued_batches.clear();
+  }
+  progress.next_lsn = std::min(progress.next_lsn, log.committed().lsn + 1);
 }
 
 void WitnessClient::QueueRecords(NodeId witness_id, Link& link, Progress& progress,

@@ -108,6 +108,7 @@ class WitnessClient {
   };
 
   static void QueuePartition(Link& link, Progress& progress);
+  static void RewindRecords(Link& link, Progress& progress, const PartitionLog& log);
   void QueueRecords(NodeId witness_id, Link& link, Progress& progress, const PartitionLog& log);
   void ScheduleFlush(Link& link);
   void SendQueuedUpdates(NodeId witness_id, Link& link);

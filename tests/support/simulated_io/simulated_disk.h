@@ -76,6 +76,10 @@ class SimulatedDisk final : public io::Disk {
   void SetCompactionError(const Status& error) { compaction_error_ = error; }
   const Status& compaction_error() const { return compaction_error_; }
 
+  // What the scans of simulated row stores' new snapshots end with.
+  void SetSnapshotError(const Status& error) { snapshot_error_ = error; }
+  const Status& snapshot_error() const { return snapshot_error_; }
+
   // Makes syncs and durable writes report success without making anything durable, to show that a
   // checker notices.
   void SetSyncIgnored(bool is_ignored) { is_sync_ignored_ = is_ignored; }
@@ -106,6 +110,7 @@ class SimulatedDisk final : public io::Disk {
   bool is_nearly_full_ = false;
   bool is_ingestion_blocked_ = false;
   Status compaction_error_;
+  Status snapshot_error_;
   bool is_sync_ignored_ = false;
   std::shared_ptr<int> temporary_file_token_ = std::make_shared<int>();
   size_t created_temporary_file_count_ = 0;

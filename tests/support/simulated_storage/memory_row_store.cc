@@ -43,10 +43,11 @@ class MemoryReader final : public storage::RowReader {
   std::unique_ptr<Cursor> Scan(PartitionId partition, const KeyRange& range,
                                ScanDirection direction, ReadMode mode) override {
     return std::make_unique<MemoryCursor>(FindRows(partition), range, direction,
-                                          DrawCacheMiss(mode));
+                                          scan_error.ok() ? DrawCacheMiss(mode) : scan_error);
   }
 
   PartitionRows partitions;
+  Status scan_error;
 
  private:
   // Reports `miss` after at most one row, so that callers meet it in the middle of a scan too.
@@ -152,7 +153,9 @@ class MemoryRowStore final : public CheckpointingRowStore {
   }
 
   std::shared_ptr<RowReader> CreateSnapshot() override {
-    return std::make_shared<MemoryReader>(reader_);
+    auto snapshot = std::make_shared<MemoryReader>(reader_);
+    if (FindDisk() != nullptr) snapshot->scan_error = FindDisk()->snapshot_error();
+    return snapshot;
   }
 
   std::shared_ptr<RowReader> CreateUncachedSnapshot() override { return CreateSnapshot(); }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/errors.h"
 #include "tests/unit/replication/test_cluster.h"
 
 // The recovery of a partition whose only in-sync copy is lost, from the records of its witnesses.
@@ -683,6 +684,64 @@ TEST_F(WitnessLogTest, NewPrimaryRestartsAlthoughAnUnfencedWitnessHasALaterPosit
   SetPartitioned(kStaleLeaf, kWitnessZ, false);
   cluster_->StartLeaf(kStaleLeaf);
   ExpectServiceFrom(kStaleLeaf);
+}
+
+TEST_F(WitnessLogTest, RecordsThatAFenceHasDroppedAreSentAgainAfterACancelledTakeover) {
+  for (options_.seed = 1; options_.seed <= 12; ++options_.seed) {
+    SCOPED_TRACE(options_.seed);
+    StartSoloLeaf();
+    cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+    cluster_->is_writing = false;
+    cluster_->StartLeaf(kStaleLeaf);
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return GetPartition().candidate_node_id() != 0; }));
+    cluster_->RunFor(200ms);
+    ReplicatedLog& log = *cluster_->GetLeaf(kSoloLeaf)->log;
+    log.Append(0, {});
+    cluster_->KillLeaf(kStaleLeaf);
+    cluster_->master.disconnected_node_ids.clear();
+    // Records are in flight whenever a witness answers.
+    for (int count = 0; count < 4000; ++count) {
+      cluster_->RunFor(250us);
+      log.Append(0, {});
+    }
+    cluster_->is_writing = true;
+    ExpectServiceFrom(kSoloLeaf);
+    cluster_->RunFor(1s);
+    EXPECT_FALSE(GetPartition().has_witness_log_gap());
+    ExpectTakeover();
+    EXPECT_THAT(cluster_->violations, IsEmpty());
+  }
+}
+
+// After its restart, the solo leaf can send neither its earlier log nor a snapshot.
+TEST_F(WitnessLogTest, StaleCopyReplacesASoloLeafWithDamagedRows) {
+  options_.replication.checkpoint_log_size = 16 << 10;
+  StartSoloLeaf();
+  cluster_->RunFor(10s);
+  cluster_->KillLeaf(kSoloLeaf);
+  cluster_->GetHost(kSoloLeaf).disk().SetSnapshotError(
+      MakeError(errors::kCorruption, "damaged block"));
+  cluster_->StartLeaf(kSoloLeaf);
+  ExpectServiceFrom(kSoloLeaf);
+  cluster_->StartLeaf(kStaleLeaf);
+  ExpectServiceFrom(kStaleLeaf);
+  cluster_->GetHost(kSoloLeaf).disk().SetSnapshotError(OkStatus());
+  EXPECT_TRUE(cluster_->Converge());
+}
+
+TEST_F(WitnessLogTest, PartitionThatHasBeenSoloSinceBeforeWitnessLogsReportsAGap) {
+  StartSoloLeaf();
+  cluster_->KillLeaf(kSoloLeaf);
+  cluster_->master.ApplyRule(0, [](topology::LeafLookup, Partition* partition) {
+    partition->clear_witness_log_epoch();
+    return true;
+  });
+  cluster_->StartLeaf(kSoloLeaf);
+  ExpectServiceFrom(kSoloLeaf);
+  EXPECT_TRUE(GetPartition().has_witness_log_gap());
+  cluster_->StartLeaf(kStaleLeaf);
+  EXPECT_TRUE(cluster_->Converge());
+  EXPECT_FALSE(GetPartition().has_witness_log_gap());
 }
 
 TEST_F(WitnessLogTest, SoloLeafThatReturnsAtAnyStepOfATakeoverLosesNothing) {
