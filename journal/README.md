@@ -124,7 +124,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
 - [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
 - [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
-- [A cancelled takeover makes a solo leaf commit without its witnesses (open)](bugs/open/cancelled-takeover-leaves-gap.md)
 - [A large cascade must fit in memory (open)](bugs/open/cascade-does-not-spill.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
@@ -132,8 +131,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [With the binary log on, a commit reads old rows on a leaf's event loop (open)](bugs/open/commit-reads-disk-on-loop.md)
 - [One damaged block ends the binary log (open)](bugs/open/damaged-block-ends-binary-log.md)
-- [A solo leaf with a damaged block is never replaced (open)](bugs/open/damaged-solo-leaf-blocks-takeover.md)
-- [A degraded leaf that a spare has replaced never takes over (open)](bugs/open/degraded-leaf-cannot-take-over.md)
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
 - [MySQL refuses some definitions of a dump (open)](bugs/open/dump-refused-by-mysql.md)
 - [Error messages contain raw bytes (open)](bugs/open/error-messages-have-raw-bytes.md)
@@ -173,7 +170,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Debezium's snapshot is later than its position (open)](bugs/open/snapshot-follows-binary-log-position.md)
 - [A failover ends the snapshots that began during a large commit (open)](bugs/open/snapshot-lost-after-large-commit.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
-- [A leaf that was alone during an upgrade has no witness log (open)](bugs/open/solo-leaf-of-upgrade-has-no-witness-log.md)
 - [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A standby stops advancing at large rows (open)](bugs/open/standby-stalls-at-large-rows.md)
@@ -266,6 +262,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Nodes crashed under ThreadSanitizer when they freed a map](bugs/fixed/control-plane/cluster-map-arena.md)
 - [CREATE TABLE IF NOT EXISTS ... SELECT trusted an outdated schema](bugs/fixed/control-plane/create-select-trusts-stale-schema.md)
 - [A leaf that no aggregator reached was not replaced](bugs/fixed/control-plane/cut-leaf-idle-aggregators.md)
+- [A degraded leaf that a spare has replaced never takes over](bugs/fixed/control-plane/degraded-leaf-cannot-take-over.md)
 - [RESTORE REDUNDANCY replaced a detached leaf](bugs/fixed/control-plane/detached-leaf-is-replaced.md)
 - [A dropped account logged in after a restart without a master](bugs/fixed/control-plane/dropped-account-after-power-loss.md)
 - [A leaf failed and recovered once a second](bugs/fixed/control-plane/flapping-leaf.md)
@@ -414,6 +411,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [FORCE committed a write that had got error 1213](bugs/fixed/recovery/force-revives-refused-write.md)
 - [FORCE revived rows that were deleted after a change of the primary key](bugs/fixed/recovery/force-revives-rows-deleted-after-key-change.md)
 - [FORCE commits a transaction that got error 1213](bugs/fixed/recovery/force-revives-withdrawn-commit.md)
+- [FORCE skipped a leaf that was down during its removal](bugs/fixed/recovery/force-skips-leaf-under-removal.md)
 - [FORCE did not report the rows that a disk image from the middle of a key change lacked](bugs/fixed/recovery/force-trusts-image-from-index-build.md)
 - [A forced election made leaves delete the only copies of partitions](bugs/fixed/recovery/forced-master-deletes-moved-copies.md)
 - [A forced master reused table ids](bugs/fixed/recovery/forced-master-reuses-ids.md)
@@ -440,6 +438,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The binary log omitted the values that a schema change computes](bugs/fixed/replication/binary-log-omits-computed-values.md)
 - [The binary log omitted the rows of RESTORE TABLE](bugs/fixed/replication/binary-log-omits-restored-table.md)
 - [The binary log omitted the settings of a schema change](bugs/fixed/replication/binary-log-omits-session-settings.md)
+- [A cancelled takeover makes a solo leaf commit without its witnesses](bugs/fixed/replication/cancelled-takeover-leaves-gap.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
 - [A channel changed some logged values](bugs/fixed/replication/channel-changes-logged-values.md)
 - [A channel from MySQL diverged without an error](bugs/fixed/replication/channel-diverges-from-mysql.md)
@@ -461,6 +460,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
+- [A solo leaf with a damaged block is never replaced](bugs/fixed/replication/damaged-solo-leaf-blocks-takeover.md)
 - [The check of a dump's position missed two kinds of newer dump](bugs/fixed/replication/dump-check-missed-newer-dumps.md)
 - [The check of a dump's position refused safe dumps](bugs/fixed/replication/dump-check-refused-safe-dumps.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
@@ -477,8 +477,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf filled its disk with a saved copy, and never started again](bugs/fixed/replication/saved-copy-fills-disk.md)
 - [A diverged copy was never rebuilt although its saved file fitted](bugs/fixed/replication/saved-copy-needs-double-space.md)
 - [After a second dump, a channel skipped transactions](bugs/fixed/replication/second-dump-skips-transactions.md)
+- [A leaf that was alone during an upgrade has no witness log](bugs/fixed/replication/solo-leaf-of-upgrade-has-no-witness-log.md)
 - [The process list showed SOURCE_PASSWORD](bugs/fixed/replication/source-password-in-process-list.md)
 - [A channel sent its password in clear text despite SOURCE_SSL = 1](bugs/fixed/replication/source-password-without-tls.md)
+- [A stale disk image served with a part of a job's batch](bugs/fixed/replication/unreported-job-batch-is-cut.md)
 - [A solo leaf chose a witness in its own failure domain](bugs/fixed/replication/witness-in-own-domain.md)
 - [Witnesses filled up with the records of pairs that were in sync again](bugs/fixed/replication/witness-keeps-obsolete-records.md)
 
