@@ -95,10 +95,9 @@ void MasterHost::HandleHeartbeat(master::Requester sender, const master::Heartbe
     const WallTime sender_time(std::chrono::microseconds(heartbeat.wall_time_microseconds()));
     peer_clocks_.AddReading(sender.node_id, {sender_time, now});
   }
-  if (const std::optional<WallTime> peer_time = peer_clocks_.GetMedianTime(now)) {
-    reply.set_peer_wall_time_microseconds(peer_time->time_since_epoch() /
-                                          std::chrono::microseconds(1));
-  }
+  const WallTime peer_time = peer_clocks_.GetMedianTime(now).value_or(WallTime());
+  reply.set_peer_wall_time_microseconds(peer_time.time_since_epoch() /
+                                        std::chrono::microseconds(1));
   if (const std::optional<WallTime> median_time =
           peer_clocks_.GetClusterMedianTime(environment_.clock->GetWallTime(), now)) {
     reply.set_median_wall_time_microseconds(median_time->time_since_epoch() /

@@ -87,6 +87,8 @@ void MasterLink::HandleHeartbeatReply(NodeId sender_id, const master::HeartbeatR
 void MasterLink::UpdateRemoteClock(const master::HeartbeatReply& reply) {
   int64_t time = reply.wall_time_microseconds();
   if (reply.has_peer_wall_time_microseconds()) {
+    // A new master has only its own clock, which this node can share.
+    if (reply.peer_wall_time_microseconds() == 0) return;
     time = std::min(time, reply.peer_wall_time_microseconds());
   } else if (master_id_ == transport_->GetLocalEndpoint().node_id) {
     return;
@@ -99,7 +101,7 @@ void MasterLink::UpdateClusterClock(const master::HeartbeatReply& reply, Duratio
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
   cluster_clock_ = {.median = {WallTime(microseconds(reply.median_wall_time_microseconds())), now},
                     .round_trip = round_trip};
-  if (master_id_ == transport_->GetLocalEndpoint().node_id) return;
+  if (SharesClock(*distributor_->map(), transport_->GetLocalEndpoint().node_id, master_id_)) return;
   cluster_clock_->master = {WallTime(microseconds(reply.wall_time_microseconds())), now};
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <string_view>
 #include <vector>
 
 namespace twinleaf::membership {
@@ -13,7 +14,28 @@ constexpr Duration kMaxClockDeviation = std::chrono::milliseconds(250);
 // It outlasts an election.
 constexpr Duration kMaxClusterReadingAge = std::chrono::seconds(30);
 
+bool HasOneFailureDomain(const topology::ClusterMap& map) {
+  const auto& nodes = map.state().nodes();
+  return std::ranges::all_of(nodes, [&](const topology::Node& node) {
+    return node.failure_domain() == nodes[0].failure_domain();
+  });
+}
+
+// Reorders `times`, which must not be empty.
+WallTime FindLowerMedian(std::vector<WallTime>& times) {
+  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
+  std::ranges::nth_element(times, median);
+  return *median;
+}
+
 }  // namespace
+
+bool SharesClock(const topology::ClusterMap& map, NodeId first_id, NodeId second_id) {
+  const topology::Node* first = map.FindNode(first_id);
+  const topology::Node* second = map.FindNode(second_id);
+  return first == second || first == nullptr || second == nullptr ||
+         (first->failure_domain() == second->failure_domain() && !HasOneFailureDomain(map));
+}
 
 WallTime ClusterClockReading::CorrectWallTime(WallTime local_time, MonotonicTime now) const {
   const auto is_confirmed_by = [&](const RemoteClockReading& reading) {
@@ -44,26 +66,24 @@ void PeerClocks::UpdateMedian(const topology::ClusterMap& map, MonotonicTime now
   middle_readings_.reset();
   const topology::Node* local_node = map.FindNode(local_id_);
   if (local_node == nullptr) return;
-  std::vector<WallTime> same_domain_times;
-  std::vector<WallTime> other_domain_times;
+  const bool has_one_domain = HasOneFailureDomain(map);
+  std::vector<WallTime> times;
+  std::map<std::string_view, std::vector<WallTime>> times_by_domain;
   for (const auto& [id, reading] : readings_) {
     const topology::Node* node = map.FindNode(id);
     if (node == nullptr) continue;
-    const bool is_same_domain = node->failure_domain() == local_node->failure_domain();
-    (is_same_domain ? same_domain_times : other_domain_times).push_back(reading.GetWallTime(now));
+    (has_one_domain ? times : times_by_domain[node->failure_domain()])
+        .push_back(reading.GetWallTime(now));
   }
-  std::vector<WallTime> all_times = same_domain_times;
-  all_times.insert(all_times.end(), other_domain_times.begin(), other_domain_times.end());
-  std::ranges::sort(all_times);
-  if (const size_t index = (all_times.size() + 1) / 2; all_times.size() >= 2) {
-    middle_readings_ = {{all_times[index - 1], now}, {all_times[index], now}};
-  }
-  std::vector<WallTime>& times =
-      other_domain_times.empty() ? same_domain_times : other_domain_times;
+  times_by_domain.erase(local_node->failure_domain());
+  for (auto& [domain, domain_times] : times_by_domain)
+    times.push_back(FindLowerMedian(domain_times));
   if (times.empty()) return;
-  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
-  std::ranges::nth_element(times, median);
-  median_ = RemoteClockReading{*median, now};
+  median_ = RemoteClockReading{FindLowerMedian(times), now};
+  if (times.size() < 2) return;
+  std::ranges::sort(times);
+  const size_t index = (times.size() + 1) / 2;
+  middle_readings_ = {{times[index - 1], now}, {times[index], now}};
 }
 
 }  // namespace twinleaf::membership

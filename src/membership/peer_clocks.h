@@ -23,13 +23,17 @@ struct RemoteClockReading {
   MonotonicTime arrival_time;
 };
 
+// The nodes of one machine share a clock, so each failure domain counts as one clock. In a cluster
+// with only one domain, each node does.
+bool SharesClock(const topology::ClusterMap& map, NodeId first_id, NodeId second_id);
+
 // What the master has reported about the wall clocks of the cluster.
 struct ClusterClockReading {
   // See ControlClient::CorrectWallTime().
   WallTime CorrectWallTime(WallTime local_time, MonotonicTime now) const;
 
   RemoteClockReading median;
-  std::optional<RemoteClockReading> master;  // Nothing on the master itself.
+  std::optional<RemoteClockReading> master;  // Nothing if this node shares the master's clock.
   Duration round_trip{};
 };
 
@@ -41,8 +45,7 @@ class PeerClocks {
 
   void AddReading(NodeId node_id, RemoteClockReading reading);
 
-  // Discards old readings and computes the median again. The nodes of one machine share a clock, so
-  // those in the local failure domain count only while no other node reports.
+  // Discards old readings, and computes the medians again with one reading for each other clock.
   void UpdateMedian(const topology::ClusterMap& map, MonotonicTime now);
 
   // Returns the lower median of the readings, or nothing if there are none.

@@ -1,5 +1,7 @@
 // One wall clock that is ahead deletes nothing that is retained for a period.
 
+#include <algorithm>
+
 #include "tests/simulation/aggregator/forced_recovery_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -32,6 +34,34 @@ TEST_F(WallClockRetentionTest, BinaryLogFilesRemain) {
   Execute("DELETE FROM t");
   cluster_->RunFor(70s);
   EXPECT_THAT(Query("SHOW BINARY LOGS"), testing::HasSubstr(".000001,"));
+}
+
+class SharedWallClockTest : public ClusterFixture {};
+
+TEST_F(SharedWallClockTest, NewMasterDoesNotConfirmTheClockOfItsOwnMachine) {
+  StartSqlCluster({});
+  simulation::SimulatedNode& leaf = cluster_->GetLeaf(0);
+  simulation::SimulatedNode& aggregator = cluster_->GetAggregator(1);
+  aggregator.Kill();
+  aggregator.options().agent.failure_domain = leaf.options().agent.failure_domain;
+  cluster_->StartNode(aggregator);
+  ExpectHealthy();
+  for (simulation::SimulatedNode* node : {&leaf, &aggregator}) node->host().ShiftWallClock(72h);
+  const io::Clock& clock = *cluster_->client_environment().clock;
+  io::Timer timer(cluster_->client_environment().loop);
+  Duration max_lead{};
+  timer.StartPeriodic(1ms, [&] {
+    const WallTime now = clock.GetWallTime();
+    max_lead = std::max<Duration>({max_lead, leaf.control().GetConfirmedWallTime().value() - now,
+                                   leaf.control().CorrectWallTime(now + 72h) - now});
+  });
+  for (int i = 0; i < 10; ++i) {
+    // The master forgets the readings of its previous term meanwhile.
+    cluster_->RunFor(6s + i * 10ms);
+    ASSERT_EQ(cluster_->BecomeMaster(i % 2 == 0 ? aggregator : cluster_->GetAggregator(0)),
+              OkStatus());
+  }
+  EXPECT_LT(max_lead, 1s);
 }
 
 }  // namespace
