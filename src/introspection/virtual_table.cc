@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "ddl/jobs/job.h"
 #include "ddl/names.h"
 #include "io/fiber.h"
 #include "types/conversion.h"
@@ -55,6 +56,22 @@ catalog::TablePointer DefineTable(const VirtualTable& source, TableId id,
 const catalog::Database& GetMysqlDatabase() {
   static const catalog::Database database{"mysql", GetInformationSchemaDatabase().collation};
   return database;
+}
+
+// CREATE TABLE ... SELECT fills its table under a name that a reloaded dump can also have left.
+bool IsBeingCreated(const MetadataSource& source, std::string_view database,
+                    std::string_view name) {
+  if (!ddl::IsUnfinishedTableName(name)) return false;
+  const catalog::TablePointer table = source.catalog().FindTable(database, name);
+  if (table == nullptr) return false;
+  const topology::ClusterMapPointer map = source.GetMap();
+  // The job can have ended since the statement's version of the catalog.
+  if (map->state().catalog().version() != source.catalog().version()) return true;
+  const ddl::JobMap jobs = ddl::DecodeJobs(map->state().catalog()).value_or(ddl::JobMap());
+  return std::ranges::any_of(jobs, [&](const auto& entry) {
+    return !HasEnded(entry.second) &&
+           std::ranges::count(entry.second.locked_table_ids(), table->id) != 0;
+  });
 }
 
 }  // namespace
@@ -107,7 +124,7 @@ bool MetadataSource::IsListed(std::string_view database, std::string_view table)
   return IsInformationSchema(database) ||
          (database == "mysql" && table.empty() && session_.ListsMysqlDatabase()) ||
          (!ddl::IsInternalName(database) && !ddl::IsInternalName(table) &&
-          session_.IsVisible(database, table));
+          !IsBeingCreated(*this, database, table) && session_.IsVisible(database, table));
 }
 
 const catalog::Database* MetadataSource::FindDatabase(std::string_view name) const {

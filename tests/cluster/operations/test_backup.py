@@ -467,9 +467,15 @@ def test_backup_omits_a_table_that_is_still_being_created(cluster, database, con
     ):
         query(blocker, "DELETE FROM `#create_orders`")
         creation = executor.submit(query, creator, "CREATE TABLE t SELECT * FROM `#create_orders`")
-        wait_until(lambda: len(query(connection, "SHOW TABLES")) == 2, "the unfinished table")
+        wait_until(lambda: "running" in query(connection, LAST_JOB)[0], "the unfinished table")
+        assert query(connection, "SHOW TABLES") == [("#create_orders",)]
         query(connection, f"BACKUP DATABASE {database} TO '{database}'")
         blocker.rollback()
         creation.result()
     query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
     assert query(connection, f"SHOW TABLES FROM {database}_copy") == [("#create_orders",)]
+
+
+def test_table_with_the_name_of_an_unfinished_one_is_listed(connection):
+    query(connection, "CREATE TABLE `#create_0123456789abcdef` (id INT PRIMARY KEY)")
+    wait_until(lambda: query(connection, "SHOW TABLES"), "the table")
