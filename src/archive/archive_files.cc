@@ -353,10 +353,12 @@ void ArchiveFiles::DeleteHint(PartitionId partition, std::string_view stream) co
 
 StatusOr<LogObject> ArchiveFiles::ReadObject(io::Disk& disk, std::string_view stream,
                                              uint64_t timestamp,
-                                             std::optional<PartitionId> partition) const {
+                                             std::optional<PartitionId> partition,
+                                             size_t max_size) const {
   const std::string path = GetObjectPath(stream, timestamp);
   const auto file = disk.OpenFile(location_.GetPath(path), io::Disk::OpenMode::kExisting);
-  StatusOr<LogObject> object = file.ok() ? ReadLogObject(**file, partition) : file.status();
+  StatusOr<LogObject> object =
+      file.ok() ? ReadLogObject(**file, partition, max_size) : file.status();
   const Status status = object.ok() ? CheckTimestamp(object->index, timestamp) : object.status();
   if (status.ok()) return object;
   return DescribeObjectError(location_, path, status);

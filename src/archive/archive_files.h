@@ -64,7 +64,8 @@ class ArchiveFiles {
   Status WriteObject(uint64_t cluster_id, std::string_view stream, uint64_t timestamp,
                      std::string_view object) const;
   StatusOr<LogObject> ReadObject(io::Disk& disk, std::string_view stream, uint64_t timestamp,
-                                 std::optional<PartitionId> partition) const;
+                                 std::optional<PartitionId> partition,
+                                 size_t max_size = SIZE_MAX) const;
   // Reads the whole object, and returns its index.
   StatusOr<ObjectIndex> VerifyObject(io::Disk& disk, std::string_view stream,
                                      uint64_t timestamp) const;

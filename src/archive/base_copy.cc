@@ -12,7 +12,6 @@
 #include <utility>
 #include <vector>
 
-#include "archive/log_object.h"
 #include "archive/settings.h"
 #include "base/errors.h"
 #include "replication/partition_scan.h"
@@ -132,17 +131,21 @@ StatusOr<BaseCopyReader> BaseCopyReader::Open(const Location& location, const Ba
   return reader;
 }
 
-StatusOr<std::string> BaseCopyReader::ReadRows() {
+StatusOr<std::string> BaseCopyReader::ReadRows(const ReadLimit& limit) {
   std::string rows;
   const Status status = location_->RunOnWorker([&](io::Disk& disk) -> Status {
     if (file_ == nullptr) {
       TL_ASSIGN_OR_RETURN(file_,
                           disk.OpenFile(location_->GetPath(name_), io::Disk::OpenMode::kExisting));
     }
-    TL_ASSIGN_OR_RETURN(rows, ReadBlock(*file_, offset_));
+    TL_ASSIGN_OR_RETURN(rows, ReadBlock(*file_, offset_, limit.max_size));
     return OkStatus();
   });
   if (status.ok()) return rows;
+  if (HasErrorCode(status, errors::kOutOfMemory) && limit.admit_large_read) {
+    TL_RETURN_IF_ERROR(limit.admit_large_read());
+    return ReadRows();
+  }
   return MakeError(GetErrorCode(status), "cannot load {}: {}", name_, GetMessage(status));
 }
 

@@ -13,6 +13,7 @@
 
 #include "archive/inventory.h"
 #include "archive/location.h"
+#include "archive/log_object.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "storage/row_store.h"
@@ -61,7 +62,7 @@ class BaseCopyReader {
   const storage::Metadata& metadata() const { return metadata_; }
 
   // Returns the next rows as a write batch, which is empty at the end.
-  StatusOr<std::string> ReadRows();
+  StatusOr<std::string> ReadRows(const ReadLimit& limit = {});
 
   // Of the next block. Another reader of the same copy can continue there.
   uint64_t offset() const { return offset_; }

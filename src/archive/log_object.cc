@@ -128,14 +128,16 @@ void StreamEncoder::ExtendRun(const BufferedSection& section) {
   }
 }
 
-StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition) {
+StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition,
+                                  size_t max_size) {
   uint64_t end_offset = 0;
   LogObject object;
   TL_ASSIGN_OR_RETURN(object.index, ReadIndex(file, end_offset));
   for (const ObjectIndex::Section& entry : object.index.sections()) {
     uint64_t offset = std::exchange(end_offset, end_offset + entry.stored_size());
     if (entry.partition() != partition) continue;
-    TL_ASSIGN_OR_RETURN(std::string records, ReadBlock(file, offset));
+    TL_ASSIGN_OR_RETURN(std::string records, ReadBlock(file, offset, max_size));
+    max_size -= records.size();
     object.sections.push_back(
         {entry.timeline(), entry.epoch(), entry.first_lsn(), std::move(records)});
   }
@@ -159,7 +161,11 @@ Status WriteBlock(std::string_view bytes, io::File& file, uint64_t& offset) {
   return file.Write(std::exchange(offset, offset + block.size()), block);
 }
 
-StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset) {
+StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset, size_t max_size) {
+  const auto make_size_error = [&] {
+    return MakeError(errors::kOutOfMemory, "its block at offset {} exceeds {} bytes", offset,
+                     max_size);
+  };
   TL_ASSIGN_OR_RETURN(const std::string header, file.Read(offset, kHeaderSize));
   ByteReader reader(header);
   const auto version = reader.ReadFixed<uint32_t>();
@@ -169,10 +175,12 @@ StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset) {
     return MakeError(errors::kUnsupported, "it has format version {}, expected {}", version,
                      kFormatVersion);
   }
+  if (payload_size > max_size) return make_size_error();
   TL_ASSIGN_OR_RETURN(const std::string payload,
                       ReadVerifiedBytes(file, offset + kHeaderSize, payload_size, checksum));
   reader = ByteReader(payload);
   const uint64_t size = reader.ReadVarint();
+  if (size > max_size) return make_size_error();
   const bool is_plausible =
       reader.ok() && access::IsPlausibleUncompressedSize(reader.remaining(), size);
   std::string bytes(is_plausible ? size : 0, '\0');

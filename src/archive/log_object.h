@@ -2,6 +2,7 @@
 #define TWINLEAF_ARCHIVE_LOG_OBJECT_H_
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -16,6 +17,14 @@
 // An object is an immutable file with log records of several partitions. A stream is the chain of
 // objects that one leaf thread writes between two restarts.
 namespace twinleaf::archive {
+
+// Makes a reader wait before it holds much memory.
+struct ReadLimit {
+  // Of the uncompressed data that it reads from one object or block without `admit_large_read`.
+  size_t max_size = SIZE_MAX;
+  // Can wait. An error ends the read.
+  std::function<Status()> admit_large_read;
+};
 
 // Encodes the objects of one stream. It performs no I/O.
 class StreamEncoder {
@@ -60,8 +69,10 @@ struct LogObject {
 };
 
 // Reads the index of `file`, and the sections of `partition` if one is given. Returns
-// errors::kCorruption for damage, and errors::kUnsupported for another format version. Blocks.
-StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition);
+// errors::kCorruption for damage, and errors::kUnsupported for another format version. Returns
+// errors::kOutOfMemory, without reading them, if the sections exceed `max_size` bytes. Blocks.
+StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition,
+                                  size_t max_size = SIZE_MAX);
 
 // Returns the index of `file`, and fails like ReadLogObject() if any of its sections does. Blocks.
 StatusOr<ObjectIndex> VerifyLogObject(io::File& file);
@@ -72,7 +83,7 @@ std::string EncodeBlock(std::string_view bytes);
 // These store `bytes` at `offset` as such a block, and advance `offset` to its end. They block, and
 // the second fails like ReadLogObject().
 Status WriteBlock(std::string_view bytes, io::File& file, uint64_t& offset);
-StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset);
+StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset, size_t max_size = SIZE_MAX);
 
 }  // namespace twinleaf::archive
 

@@ -48,18 +48,15 @@ StatusOr<bool> RangeReader::ReadNextObjects() {
     TL_RETURN_IF_ERROR(OpenRun(runs_[opened_run_count_++]));
   }
   const Run& run = runs_[opened_run_count_ - 1];
-  objects_.resize(std::min(unread_timestamps_.size(), read_ahead_count_));
-  TL_RETURN_IF_ERROR(
-      files_.location().RunOnWorkers(objects_.size(), [&](io::Disk& disk, size_t i) -> Status {
-        const uint64_t timestamp = unread_timestamps_[i];
-        StatusOr<LogObject> object =
-            files_.ReadObject(disk, run.stream(), timestamp, run.partition());
-        if (IsLostObjectError(object.status())) {
-          files_.MarkLostObject(run.stream(), timestamp).IgnoreError();
-        }
-        TL_ASSIGN_OR_RETURN(objects_[i], std::move(object));
-        return OkStatus();
-      }));
+  Status status = FetchObjects(run);
+  if (HasErrorCode(status, errors::kOutOfMemory) && limit_.admit_large_read) {
+    objects_.clear();
+    TL_RETURN_IF_ERROR(limit_.admit_large_read());
+    is_large_read_admitted_ = true;
+    read_ahead_count_ = 1;
+    status = FetchObjects(run);
+  }
+  TL_RETURN_IF_ERROR(status);
   size_t size = 1;
   for (LogObject& object : objects_) {
     for (const LogObject::Section& section : object.sections) size += section.records.size();
@@ -73,9 +70,27 @@ StatusOr<bool> RangeReader::ReadNextObjects() {
              section.first_lsn > run.last_lsn();
     });
   }
-  read_ahead_count_ =
-      std::clamp<size_t>(kReadAheadSize * objects_.size() / size, 1, kMaxReadAheadCount);
+  const size_t mean_size = size / objects_.size() + 1;
+  read_ahead_count_ = mean_size > limit_.max_size
+                          ? 1
+                          : std::clamp<size_t>(kReadAheadSize / mean_size, 1, kMaxReadAheadCount);
   return true;
+}
+
+Status RangeReader::FetchObjects(const Run& run) {
+  objects_.resize(std::min(unread_timestamps_.size(), read_ahead_count_));
+  const size_t max_size =
+      is_large_read_admitted_ && objects_.size() == 1 ? SIZE_MAX : limit_.max_size;
+  return files_.location().RunOnWorkers(objects_.size(), [&](io::Disk& disk, size_t i) -> Status {
+    const uint64_t timestamp = unread_timestamps_[i];
+    StatusOr<LogObject> object =
+        files_.ReadObject(disk, run.stream(), timestamp, run.partition(), max_size);
+    if (IsLostObjectError(object.status())) {
+      files_.MarkLostObject(run.stream(), timestamp).IgnoreError();
+    }
+    TL_ASSIGN_OR_RETURN(objects_[i], std::move(object));
+    return OkStatus();
+  });
 }
 
 Status RangeReader::OpenRun(const Run& run) {

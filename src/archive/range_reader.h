@@ -17,8 +17,12 @@ class RangeReader {
  public:
   // `runs` are those of a LogRange that starts at or before `start_timestamp`. The reader may skip
   // records before the first one with a higher timestamp. `files` must outlive it.
-  RangeReader(const ArchiveFiles& files, std::vector<Run> runs, uint64_t start_timestamp)
-      : files_(files), runs_(std::move(runs)), start_timestamp_(start_timestamp) {}
+  RangeReader(const ArchiveFiles& files, std::vector<Run> runs, uint64_t start_timestamp,
+              ReadLimit limit = {})
+      : files_(files),
+        runs_(std::move(runs)),
+        start_timestamp_(start_timestamp),
+        limit_(std::move(limit)) {}
 
   // Moves to the next record, or returns false at the end. Fails with errors::kCorruption instead
   // of passing over a missing or damaged object, which it marks as lost if it has write access.
@@ -35,6 +39,8 @@ class RangeReader {
   StatusOr<bool> OpenNextSection();
   StatusOr<bool> ReadNextObjects();
   Status OpenRun(const Run& run);
+  // Replaces `objects_` by the next `read_ahead_count_` objects.
+  Status FetchObjects(const Run& run);
 
   // Marks the object of the last opened run as lost if `timestamp` is not zero.
   Status ReportMissingObject(uint64_t timestamp = 0) const;
@@ -42,6 +48,8 @@ class RangeReader {
   const ArchiveFiles& files_;
   const std::vector<Run> runs_;
   const uint64_t start_timestamp_;
+  const ReadLimit limit_;
+  bool is_large_read_admitted_ = false;
   size_t opened_run_count_ = 0;
   std::deque<uint64_t> unread_timestamps_;  // Of the objects of the last opened run.
   // The object that precedes the next one must not have a higher timestamp.

@@ -9,7 +9,6 @@
 - A `DELETE` of 260 parent rows of 800 KB: 250 MiB of 128.
 - A `JSON_TABLE` with 2,000 columns of one value of 1 MB: 1.5 GiB of 256 MiB.
 - 1,400 temporary tables with an `ENUM` of 15,000 members: 700 MiB of 256.
-- `RESTORE ... UNTIL` after 800 `TRUNCATE` statements on a wide table: 1,132 MiB of 512.
 - A load or restore of a full-text index with a long primary key: 484 MiB of 256.
 - A reader of the binary log at the update of a row of 50 MB: 730 MiB of 256.
 
@@ -20,7 +19,6 @@
 - `Modification::Run` loads 256 parents.
 - `JsonTableOperator::Run` charges only the parsed document.
 - `EstimateMemory` counts 1 KiB for each column.
-- `LogSummary` keeps every schema change since the backup.
 - `RunPipeline` and `RunStorer::AddRow` ignore that each word's entry repeats the primary key.
 - `ChangeSource::Poll` does not charge the copies of a row.
 

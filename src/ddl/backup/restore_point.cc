@@ -200,11 +200,13 @@ StatusOr<std::vector<TaskReport>> LocateRestorePoint(const std::optional<std::st
   if (timestamp == moment && end.wall_time >= moment)
     timestamp = std::min(timestamp, end.timestamp);
   if (timestamp > end.timestamp) return end_status;
-  context.set_until_timestamp(std::max(timestamp, position.end_timestamp()));
+  timestamp = std::max(timestamp, position.end_timestamp());
+  const bool starts_too_late = timestamp < context.until_timestamp();
+  context.set_until_timestamp(timestamp);
   const bool ends_too_early = std::ranges::any_of(reports, [&](const TaskReport& report) {
     return report.log().end_timestamp() != 0 && report.log().end_timestamp() < timestamp;
   });
-  if (ends_too_early) return verify_log();
+  if (starts_too_late || ends_too_early) return verify_log();
   return reports;
 }
 

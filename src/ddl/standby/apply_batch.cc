@@ -6,9 +6,11 @@
 
 #include "base/errors.h"
 #include "catalog/entry_format.h"
+#include "ddl/parallel.h"
 #include "ddl/schema_change_log.h"
 #include "ddl/standby/standby_state.h"
 #include "execution/write/increment_update.h"
+#include "io/fiber.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -16,6 +18,7 @@ namespace {
 constexpr size_t kMaxBatchSize = size_t{512} << 10;
 // For a key's lock and its entries in maps.
 constexpr size_t kEntryOverhead = 128;
+constexpr int kMaxPartAttemptCount = 30;
 // It starts with topology::kChangeLogKeyPrefix.
 constexpr std::string_view kPartKeyPrefix = "\xfeLOGP";
 
@@ -101,10 +104,16 @@ StatusOr<std::vector<std::string>> ApplyBatch::StoreParts(std::string_view key,
   std::vector<std::string> part_keys;
   for (size_t offset = 0; offset < row.size(); offset += kMaxBatchSize) {
     part_keys.push_back(fmt::format("{}{:x}/{}/{}", kPartKeyPrefix, hash, part_keys.size(), key));
-    execution::RepairTransaction transaction = BeginChangeLogTransaction(client_);
-    transaction.PutEntry(
-        {partition_, part_keys.back(), std::string(row.substr(offset, kMaxBatchSize))});
-    TL_RETURN_IF_ERROR(transaction.Finish(OkStatus()));
+    // An overloaded leaf refuses a part for a moment, and the next round would repeat all parts.
+    for (int attempt = 1;; ++attempt) {
+      execution::RepairTransaction transaction = BeginChangeLogTransaction(client_);
+      transaction.PutEntry(
+          {partition_, part_keys.back(), std::string(row.substr(offset, kMaxBatchSize))});
+      Status status = transaction.Finish(OkStatus());
+      if (status.ok()) break;
+      if (!IsTransient(status) || attempt == kMaxPartAttemptCount) return status;
+      io::SleepFiber(kRetryDelay);
+    }
   }
   return part_keys;
 }

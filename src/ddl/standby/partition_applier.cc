@@ -1,7 +1,5 @@
 #include "ddl/standby/partition_applier.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <chrono>
 #include <memory>
@@ -13,6 +11,7 @@
 #include "archive/base_copy.h"
 #include "archive/range_reader.h"
 #include "base/errors.h"
+#include "base/node_memory.h"
 #include "catalog/table.h"
 #include "ddl/load/load_stage_client.h"
 #include "ddl/schema_change_log.h"
@@ -29,7 +28,11 @@ using transaction::MetadataKind;
 using transaction::RecordType;
 
 // Of one job thread. Each task holds a batch and its part of a few objects in memory.
-constexpr int kMaxRunningTaskCount = 16;
+constexpr size_t kMaxRunningTaskCount = 16;
+// A task is large once one read exceeds this fraction of the memory budget.
+constexpr size_t kSmallReadDivisor = 256;
+// Of the memory budget. A large task holds an object of 8 MiB, and a few copies of a row.
+constexpr size_t kBudgetPerLargeTask = size_t{128} << 20;
 constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(10);
 constexpr uint32_t kMaxDeletedRowCount = 4096;
 
@@ -40,11 +43,43 @@ bool IsCopied(std::string_view key) {
   return access::GetStorageId(key) < catalog::kFirstTemporaryId;
 }
 
+// Limits how many tasks of a job thread run at a time. The destructor releases the slot.
+class TaskSlot {
+ public:
+  // `used_count` counts the acquired slots, and must outlive this object.
+  TaskSlot(size_t& used_count, size_t max_count) : used_count_(used_count), max_count_(max_count) {}
+  TaskSlot(const TaskSlot&) = delete;
+  TaskSlot& operator=(const TaskSlot&) = delete;
+  ~TaskSlot() { used_count_ -= is_acquired_ ? 1 : 0; }
+
+  // Waits for the slot, unless it is acquired already.
+  Status Acquire(const jobs::Attempt& attempt) {
+    if (is_acquired_) return OkStatus();
+    while (used_count_ >= max_count_) {
+      TL_RETURN_IF_ERROR(attempt.check_cancellation());
+      io::SleepFiber(kAdmissionPollInterval);
+    }
+    ++used_count_;
+    is_acquired_ = true;
+    return OkStatus();
+  }
+
+ private:
+  size_t& used_count_;
+  const size_t max_count_;
+  bool is_acquired_ = false;
+};
+
 class PartitionApplier {
  public:
   PartitionApplier(const Resources& resources, const StandbyTask& task,
-                   const archive::ArchiveFiles& files, const jobs::Attempt& attempt)
-      : resources_(resources), task_(task), files_(files), attempt_(attempt) {}
+                   const archive::ArchiveFiles& files, const jobs::Attempt& attempt,
+                   archive::ReadLimit read_limit)
+      : resources_(resources),
+        task_(task),
+        files_(files),
+        attempt_(attempt),
+        read_limit_(std::move(read_limit)) {}
 
   StatusOr<StandbyProgress> Run() {
     progress_.set_target_timestamp(task_.target_timestamp());
@@ -81,7 +116,7 @@ class PartitionApplier {
       reader.set_offset(progress_.copy_offset());
     }
     while (!progress_.is_copy_loaded()) {
-      TL_ASSIGN_OR_RETURN(const std::string rows, reader.ReadRows());
+      TL_ASSIGN_OR_RETURN(const std::string rows, reader.ReadRows(read_limit_));
       storage::VisitMutations(rows, [this](const Mutation& row) {
         if (IsCopied(row.key)) batch_.AddWrite(row.key, row.value);
       });
@@ -132,7 +167,7 @@ class PartitionApplier {
   Status RunPass() {
     if (progress_.applied_timestamp() >= progress_.pass_timestamp()) return OkStatus();
     archive::RangeReader reader(files_, {task_.runs().begin(), task_.runs().end()},
-                                progress_.applied_timestamp());
+                                progress_.applied_timestamp(), read_limit_);
     transaction::WriteDecoder decoder;
     bool has_skipped_change = false;
     while (progress_.applied_timestamp() < progress_.pass_timestamp()) {
@@ -218,6 +253,7 @@ class PartitionApplier {
   const StandbyTask& task_;
   const archive::ArchiveFiles& files_;
   const jobs::Attempt& attempt_;
+  const archive::ReadLimit read_limit_;
   access::DataClient& client_ = *resources_.data_client;
   const PartitionId partition_ = task_.partition();
   StandbyProgress progress_ = task_.progress();  // It includes the changes of `batch_`.
@@ -227,23 +263,24 @@ class PartitionApplier {
 }  // namespace
 
 void ServeStandbyTasks(const Resources& resources, jobs::TaskService& tasks) {
-  const auto run_task = [&resources, running_count = std::make_shared<int>()](
+  const auto run_task = [&resources, running_count = std::make_shared<size_t>(),
+                         large_count = std::make_shared<size_t>()](
                             const StandbyTask& task, const jobs::Attempt& attempt,
                             StandbyProgress& progress) -> Status {
     if (task.partition() >= resources.data_client->GetPartitionCount()) {
       return MakeError(errors::kCorruption, "A task names the unknown partition {}",
                        task.partition());
     }
-    while (*running_count == kMaxRunningTaskCount) {
-      TL_RETURN_IF_ERROR(attempt.check_cancellation());
-      io::SleepFiber(kAdmissionPollInterval);
-    }
-    ++*running_count;
-    const absl::Cleanup end_task = [running_count] { --*running_count; };
+    TaskSlot slot(*running_count, kMaxRunningTaskCount);
+    TL_RETURN_IF_ERROR(slot.Acquire(attempt));
+    TaskSlot large_slot(*large_count, std::max<size_t>(1, GetMemoryBudget() / kBudgetPerLargeTask));
+    const archive::ReadLimit read_limit{GetMemoryBudget() / kSmallReadDivisor,
+                                        [&] { return large_slot.Acquire(attempt); }};
     TL_ASSIGN_OR_RETURN(
         const archive::ArchiveFiles files,
         archive::ArchiveFiles::Locate(resources.environment, resources.storage, task.settings()));
-    TL_ASSIGN_OR_RETURN(progress, PartitionApplier(resources, task, files, attempt).Run());
+    TL_ASSIGN_OR_RETURN(progress,
+                        PartitionApplier(resources, task, files, attempt, read_limit).Run());
     return OkStatus();
   };
   tasks.SetHandler<StandbyTask, StandbyProgress>(jobs::TaskMessage::Start::STANDBY, run_task);

@@ -10,6 +10,7 @@ from tests.cluster.harness import HOST, Marketplace, create_large_table, query, 
 from tests.cluster.operations.test_backup import get_error
 from tests.cluster.s3_server import ACCESS_KEY, BUCKET, SECRET_KEY
 from tests.cluster.schema.test_schema_changes import LOAD_OPTIONS
+from tests.faults.heavy_clients import measure_peak_memory
 
 ARCHIVE = f"s3://{BUCKET}/cluster/log"
 BACKUP = f"s3://{BUCKET}/cluster/base"
@@ -162,3 +163,20 @@ def test_lost_pair_is_restored_from_the_archive(s3_server, start_cluster):
         query(connection, "REMOVE LEAF %s, %s FORCE", pair)
     cluster.wait_until_redundant()
     marketplace.verify()
+
+
+def test_restore_across_many_schema_changes_stays_within_the_memory_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, threads=1, leaves=2, partitions=2, memory_limit="128MiB")
+    columns = ", ".join(f"c{index} INT COMMENT '{'x' * 1000}'" for index in range(240))
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, f"CREATE TABLE shop.t (id INT PRIMARY KEY, {columns})")
+        query(connection, "SET GLOBAL log_archive = 'log'")
+        query(connection, "BACKUP DATABASE shop TO 'base'")
+        for _ in range(30):
+            query(connection, "TRUNCATE shop.t")
+        query(connection, "INSERT INTO shop.t (id) VALUES (7)")
+        with measure_peak_memory(cluster) as peaks:
+            query(connection, "RESTORE DATABASE copy FROM 'base' UNTIL LATEST")
+        assert query(connection, "SELECT id FROM copy.t") == [(7,)]
+    assert peaks["aggregator-0"] <= 1, peaks

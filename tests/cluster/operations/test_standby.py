@@ -3,9 +3,10 @@
 import re
 import urllib.request
 
-from tests.cluster.harness import HOST, Marketplace, query, wait_until
+from tests.cluster.harness import HOST, Marketplace, query, wait_until, write_with_retries
 from tests.cluster.s3_server import BUCKET
 from tests.cluster.standby import lose_region, wait_until_applied
+from tests.faults.heavy_clients import measure_peak_memory
 
 ARCHIVE = f"s3://{BUCKET}/log"
 
@@ -47,3 +48,22 @@ def test_promoted_standby_has_the_archive_expiry_of_its_source(s3_server, start_
         query(standby, "PROMOTE STANDBY")
         [(seconds,)] = query(standby, "SELECT @@GLOBAL.log_archive_expire_seconds")
     assert seconds == 0
+
+
+def test_standby_applies_large_rows_of_many_partitions_with_little_memory(s3_server, start_cluster):
+    source = start_cluster(aggregators=1, threads=1, leaves=2, partitions=32)
+    standby = start_cluster(
+        aggregators=1, threads=1, leaves=2, partitions=32, memory_limit="128MiB"
+    )
+    with source.connect() as source_connection, standby.connect() as connection:
+        query(source_connection, "CREATE DATABASE shop")
+        query(source_connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, body LONGBLOB)")
+        query(source_connection, f"SET GLOBAL log_archive = '{ARCHIVE}'")
+        query(connection, f"START STANDBY FROM '{ARCHIVE}'")
+        rows = ", ".join(f"({row_id}, REPEAT(MD5({row_id}), 125000))" for row_id in range(16))
+        with measure_peak_memory(standby) as peaks:
+            write_with_retries(source_connection, f"INSERT INTO shop.t VALUES {rows}")
+            wait_until_applied(connection)
+        query(connection, "PROMOTE STANDBY")
+        assert query(connection, "SELECT COUNT(*) FROM shop.t") == [(16,)]
+    assert max(peaks.values()) <= 1, peaks
