@@ -162,7 +162,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [COM_RESET_CONNECTION replaces the active roles (open)](bugs/open/reset-changes-active-roles.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
-- [A dump includes the table that CREATE TABLE ... SELECT fills (open)](bugs/open/restore-exposes-internal-table.md)
 - [A damaged footer keeps a leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
@@ -172,7 +171,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
-- [A standby stops advancing at large rows (open)](bugs/open/standby-stalls-at-large-rows.md)
 - [Some log tails still prevent a takeover after a crash of both leaves (open)](bugs/open/tail-with-possible-effect-prevents-takeover.md)
 - [Some statements take an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
@@ -196,9 +194,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A promoted standby lacked three global variables of its source](bugs/fixed/archive/promotion-drops-global-variables.md)
 - [PROMOTE STANDBY failed with an error that had ended](bugs/fixed/archive/promotion-fails-with-stale-error.md)
 - [The renewal of a base copy deleted the only one that a standby could use](bugs/fixed/archive/renewal-deletes-usable-copy.md)
+- [RESTORE ... UNTIL kept every schema change in memory](bugs/fixed/archive/restore-keeps-all-schema-changes.md)
 - [RESTORE ... UNTIL restored another moment after a step of a wall clock](bugs/fixed/archive/restore-until-after-clock-step.md)
 - [A rotation of the source's secret broke the logins of its standby without a report](bugs/fixed/archive/rotation-breaks-standby-logins.md)
 - [A stalled standby showed no error](bugs/fixed/archive/stalled-standby-has-no-error.md)
+- [A standby stopped advancing at large rows](bugs/fixed/archive/standby-stalls-at-large-rows.md)
 - [RESTORE ... UNTIL failed for the unknown outcome of any schema change](bugs/fixed/archive/unknown-outcome-fails-restore.md)
 - [A remount of the archive's directory lost objects](bugs/fixed/archive/unmounted-directory.md)
 - [RESTORE ... UNTIL omitted a schema change from an outage of the store](bugs/fixed/archive/until-omits-schema-change.md)
@@ -270,6 +270,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that lost only large packets kept its primaries](bugs/fixed/control-plane/large-packet-loss.md)
 - [A lasting rise in latency demoted a leaf for ever](bugs/fixed/control-plane/lasting-link-delay.md)
 - [Leaf voters lost a catalog change in a restart](bugs/fixed/control-plane/leaf-voters-save-map-late.md)
+- [A new master confirmed the wall clock of its own machine](bugs/fixed/control-plane/new-master-confirms-own-clock.md)
 - [A leaf that was being removed did not fail over](bugs/fixed/control-plane/no-failover-during-removal.md)
 - [Only aggregators observed a leaf that was cut off from them](bugs/fixed/control-plane/observers-without-a-leaf.md)
 - [A leaf that restarted during REMOVE LEAF lost its copies too early](bugs/fixed/control-plane/removal-discards-complete-copy.md)
@@ -497,6 +498,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Schema changes ignored LOCK TABLES on the tables that they do not name](bugs/fixed/schema/change-ignores-table-lock.md)
 - [A transaction waited for itself at a cutover](bugs/fixed/schema/cutover-waits-for-own-transaction.md)
 - [A transaction stored two defaults of one column](bugs/fixed/schema/default-changes-in-transaction.md)
+- [A dump included the table that CREATE TABLE ... SELECT fills](bugs/fixed/schema/dump-includes-unfinished-table.md)
 - [Row expiration resumed before a dump was loaded](bugs/fixed/schema/expiration-after-paused-load.md)
 - [Rows expired while a dump was loaded](bugs/fixed/schema/expiration-during-dump-load.md)
 - [Row expiration ignored `read_only`](bugs/fixed/schema/expiration-ignores-read-only.md)
