@@ -127,7 +127,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A large cascade must fit in memory (open)](bugs/open/cascade-does-not-spill.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
-- [CHECKSUM TABLE differs from MySQL's for equal rows (open)](bugs/open/checksum-differs-from-mysql.md)
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [With the binary log on, a commit reads old rows on a leaf's event loop (open)](bugs/open/commit-reads-disk-on-loop.md)
 - [One damaged block ends the binary log (open)](bugs/open/damaged-block-ends-binary-log.md)
@@ -442,7 +441,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A cancelled takeover makes a solo leaf commit without its witnesses](bugs/fixed/replication/cancelled-takeover-leaves-gap.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
 - [A channel changed some logged values](bugs/fixed/replication/channel-changes-logged-values.md)
+- [A channel deleted the row with the other sign of zero](bugs/fixed/replication/channel-deletes-zero-of-other-sign.md)
 - [A channel from MySQL diverged without an error](bugs/fixed/replication/channel-diverges-from-mysql.md)
+- [A channel dropped another foreign key than its source](bugs/fixed/replication/channel-drops-key-of-other-name.md)
 - [A channel dropped settings of the source's session](bugs/fixed/replication/channel-drops-session-settings.md)
 - [A channel dropped the rows of an XA transaction](bugs/fixed/replication/channel-drops-xa-transaction.md)
 - [A channel's transaction of millions of rows exceeded the memory limit](bugs/fixed/replication/channel-exceeds-memory-limit.md)
@@ -451,6 +452,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A running channel lost its password in a rotation of the cluster's secret](bugs/fixed/replication/channel-loses-password-after-rotation.md)
 - [A channel stalled without the account that started it](bugs/fixed/replication/channel-of-dropped-account.md)
 - [A channel computed other values for STORED columns](bugs/fixed/replication/channel-recomputes-stored-columns.md)
+- [A channel applied the cluster's own transactions again](bugs/fixed/replication/channel-repeats-own-transactions.md)
 - [After FORCE, a channel applied transactions a second time](bugs/fixed/replication/channel-repeats-rows-after-force.md)
 - [A channel rounded numbers and dropped trailing spaces](bugs/fixed/replication/channel-rounds-values.md)
 - [A channel ran cascades that its source did not](bugs/fixed/replication/channel-runs-cascades-that-source-lacks.md)
@@ -460,6 +462,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A schema change in the database mysql stopped a channel](bugs/fixed/replication/channel-stops-at-mysql-database.md)
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
+- [CHECKSUM TABLE differed from MySQL's for equal rows](bugs/fixed/replication/checksum-differs-from-mysql.md)
 - [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
 - [A solo leaf with a damaged block is never replaced](bugs/fixed/replication/damaged-solo-leaf-blocks-takeover.md)
 - [The check of a dump's position missed two kinds of newer dump](bugs/fixed/replication/dump-check-missed-newer-dumps.md)

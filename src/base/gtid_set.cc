@@ -37,7 +37,7 @@ bool ParseUuidRanges(absl::string_view text, GtidSet& set) {
   for (size_t i = 1; i < fields.size(); ++i) {
     if (const std::string tag = absl::AsciiStrToLower(absl::StripAsciiWhitespace(fields[i]));
         IsValidGtidTag(tag)) {
-      uuid = uuid.substr(0, kUuidSize) + tag;
+      uuid.erase(kUuidSize).append(tag);
       continue;
     }
     const std::vector<absl::string_view> bounds =

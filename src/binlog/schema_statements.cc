@@ -127,6 +127,9 @@ class TableAlteration {
     }
     if (old_.collation != new_.collation) main.push_back("COLLATE=" + new_.collation);
     if (old_.comment != new_.comment) main.push_back("COMMENT=" + QuoteString(new_.comment));
+    if (old_.has_dynamic_row_format != new_.has_dynamic_row_format) {
+      main.emplace_back(new_.has_dynamic_row_format ? "ROW_FORMAT=DYNAMIC" : "ROW_FORMAT=DEFAULT");
+    }
     if (old_.auto_increment_start != new_.auto_increment_start) {
       main.push_back(fmt::format("AUTO_INCREMENT={}", new_.auto_increment_start));
     }

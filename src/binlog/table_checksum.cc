@@ -33,15 +33,82 @@ std::string EncodeNullField(const Value& default_value, const DataType& type) {
   return bytes;
 }
 
+// Returns the number of digits that MySQL derives for an integer expression.
+int GetIntegerPrecision(const catalog::Table& table, const sql::Expression& node) {
+  using enum sql::Operator;
+  using Kind = sql::Expression::Kind;
+  constexpr int kBigIntPrecision = 19;
+  constexpr std::string_view kSelectingFunctions[] = {"abs",    "coalesce", "greatest", "if",
+                                                      "ifnull", "least",    "mod",      "nullif"};
+  constexpr std::string_view kIntFunctions[] = {
+      "ascii",      "char_length",  "character_length", "crc32",       "datediff", "day",
+      "dayofmonth", "dayofweek",    "dayofyear",        "find_in_set", "hour",     "instr",
+      "isnull",     "json_length",  "json_valid",       "length",      "locate",   "minute",
+      "month",      "octet_length", "quarter",          "second",      "strcmp",   "to_days",
+      "week",       "weekday",      "weekofyear",       "yearweek"};
+  std::vector<int> precisions;
+  for (size_t i = 0; i < node.arguments.size(); ++i) {
+    const bool is_case_condition = node.kind == Kind::kCase && i + 1 < node.arguments.size() &&
+                                   (node.has_operand ? i == 0 || i % 2 == 1 : i % 2 == 0);
+    if (is_case_condition || (node.name == "if" && i == 0)) continue;
+    precisions.push_back(GetIntegerPrecision(table, *node.arguments[i]));
+  }
+  const int highest = precisions.empty() ? kBigIntPrecision : std::ranges::max(precisions);
+  switch (node.kind) {
+    case Kind::kLiteral:
+      return static_cast<int>(node.text.size());
+    case Kind::kColumn:
+      return GetNumericPrecision(table.columns[table.FindColumn(node.name).value_or(0)].type);
+    case Kind::kCase:
+      return highest;
+    case Kind::kFunction:
+      if (std::ranges::count(kSelectingFunctions, node.name) != 0) return highest;
+      return std::ranges::count(kIntFunctions, node.name) != 0
+                 ? GetNumericPrecision(DataType::Integer(TypeId::kInt))
+                 : kBigIntPrecision;
+    case Kind::kOperator:
+      if (node.op == kAdd || node.op == kSubtract) return highest + 1;
+      if (node.op == kMultiply) return precisions[0] + precisions[1];
+      if (node.op == kNegate || node.op == kModulo) return highest;
+      if (node.op == kIntegerDivide) return precisions[0];
+      return node.op == kBitNot || (node.op >= kBitAnd && node.op <= kShiftRight) ? kBigIntPrecision
+                                                                                  : 1;
+    default:
+      return kBigIntPrecision;
+  }
+}
+
 }  // namespace
 
-TableChecksum::TableChecksum(const catalog::Table& table, RowView default_row) {
+DataType GetHiddenColumnType(const catalog::Table& table, const sql::Expression& expression,
+                             const DataType& result_type) {
+  const DataType int_type = DataType::Integer(TypeId::kInt, result_type.is_unsigned);
+  DataType type = result_type;
+  if (type.id == TypeId::kNull || type.IsString()) {
+    type = DataType::Varchar(type.length, type.collation);
+  } else if (expression.kind == sql::Expression::Kind::kFunction && expression.name == "year") {
+    type = DataType::Year();
+  } else if (type.id <= TypeId::kBigInt &&
+             GetIntegerPrecision(table, expression) <= GetNumericPrecision(int_type)) {
+    type = int_type;
+  }
+  return type.WithNullable(result_type.nullable);
+}
+
+TableChecksum::TableChecksum(const catalog::Table& table, RowView default_row,
+                             std::span<const DataType> expression_types) {
   for (const catalog::Column& column : table.columns) {
     if (column.is_hidden) continue;
     fields_.push_back({column.type, EncodeNullField(default_row[fields_.size()], column.type)});
   }
+  for (const DataType& type : expression_types) {
+    fields_.push_back({type, EncodeNullField(Value::Null(), type)});
+  }
   // A record of a fixed size starts with one more bit. All unused bits are set.
-  first_null_bit_ = std::ranges::any_of(fields_, HasVariableSize, &Field::type) ? 0 : 1;
+  first_null_bit_ =
+      table.has_dynamic_row_format || std::ranges::any_of(fields_, HasVariableSize, &Field::type)
+          ? 0
+          : 1;
   const size_t bit_count = first_null_bit_ + std::ranges::count_if(fields_, [](const Field& field) {
                              return field.type.nullable;
                            });

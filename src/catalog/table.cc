@@ -382,6 +382,7 @@ std::string EncodeTable(const Table& table) {
   output.set_auto_increment_start(table.auto_increment_start);
   output.set_collation(table.collation);
   output.set_comment(table.comment);
+  output.set_has_dynamic_row_format(table.has_dynamic_row_format);
   if (table.lock.has_value()) {
     output.set_lock_storage_id(table.lock->storage_id);
     output.set_is_lock_of_load(table.lock->is_load);
@@ -429,6 +430,7 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   table->auto_increment_start = input.auto_increment_start();
   table->collation = input.collation();
   table->comment = input.comment();
+  table->has_dynamic_row_format = input.has_dynamic_row_format();
   if (input.lock_storage_id() != 0) {
     table->lock = {input.id(), input.lock_storage_id(), input.is_lock_of_load()};
   }

@@ -275,6 +275,8 @@ struct Table {
   std::optional<ChangeSettings> change_settings;
   // Only one session sees the table.
   bool is_temporary = false;
+  // The option ROW_FORMAT = DYNAMIC, on which only the result of CHECKSUM TABLE depends.
+  bool has_dynamic_row_format = false;
   // No release before 0.4.1 has stored its generated values. See ddl/migrations/generated_values.h.
   bool has_current_generated_values = false;
 };

@@ -284,6 +284,7 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone, Syntax syn
   const CollationInfo& collation = GetNamedCollation(table.collation);
   text += fmt::format(" DEFAULT CHARSET={}", collation.character_set_name);
   if (IsCollationPrinted(collation)) text += fmt::format(" COLLATE={}", collation.name);
+  if (table.has_dynamic_row_format) text += " ROW_FORMAT=DYNAMIC";
   text += FormatComment(" COMMENT=", table.comment);
   if (const std::optional<uint32_t> position = table.FindTtlColumn()) {
     const catalog::Column& column = table.columns[*position];

@@ -84,13 +84,14 @@ struct TtlOption {
   std::string interval;  // Such as "30 DAY". Empty for REMOVE TTL.
 };
 
-// Options that only tune MySQL's storage, such as ROW_FORMAT, are dropped.
+// Options that only tune MySQL's storage, such as MAX_ROWS, are dropped.
 struct TableOptions {
   CharacterSetOptions text;
   std::optional<uint64_t> auto_increment;
   std::optional<std::string> comment;
   std::optional<TtlOption> ttl;
   bool is_unsharded = false;
+  std::optional<bool> has_dynamic_row_format;  // Set by any ROW_FORMAT.
 };
 
 struct CreateDatabase {

@@ -26,20 +26,6 @@ CASES = [
         "SELECT day FROM t",
     ),
     make_case(
-        "checksum-with-expression-index",
-        known_bug("journal/bugs/open/checksum-differs-from-mysql.md"),
-        "CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9), KEY ((LOWER(name))))",
-        "INSERT INTO t VALUES (1, 'Oak')",
-        "CHECKSUM TABLE t",
-    ),
-    make_case(
-        "checksum-with-row-format",
-        known_bug("journal/bugs/open/checksum-differs-from-mysql.md"),
-        "CREATE TABLE t (id INT PRIMARY KEY, total INT) ROW_FORMAT = DYNAMIC",
-        "INSERT INTO t VALUES (1, 10)",
-        "CHECKSUM TABLE t",
-    ),
-    make_case(
         "generated-from-unixtime",
         known_bug("journal/bugs/open/valid-expressions-refused-in-definitions.md"),
         "CREATE TABLE t (seconds INT, created DATETIME AS (FROM_UNIXTIME(seconds)))",

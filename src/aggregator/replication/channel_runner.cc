@@ -17,6 +17,7 @@
 #include "binlog/assignment.h"
 #include "binlog/source/row_applier.h"
 #include "binlog/source/source_connection.h"
+#include "binlog/stream.h"
 #include "ddl/context.h"
 #include "ddl/parallel.h"
 #include "mysql/secret.h"
@@ -170,13 +171,18 @@ class ChannelApplier {
   }
 
   Status AddEvent(std::string_view event) {
-    const StatusOr<std::optional<SourceTransaction>> decoded = DecodeEvent(event);
+    StatusOr<std::optional<SourceTransaction>> decoded = DecodeEvent(event);
     if (!decoded.ok()) {
       AddGtid(decoder_.incomplete_transaction());
       return decoded.status();
     }
-    const std::optional<SourceTransaction>& transaction = *decoded;
+    std::optional<SourceTransaction>& transaction = *decoded;
     if (!transaction) return OkStatus();
+    // The source has been a replica of this cluster, which needs only the GTID.
+    if (binlog::Stream::IsUuidOfCluster(transaction->uuid, *thread_.control().GetMap())) {
+      transaction->row_events.clear();
+      transaction->statement.reset();
+    }
     if (transaction->statement) TL_RETURN_IF_ERROR(CommitBatch());
     const bool starts_batch = batch_gtids_.empty();
     AddGtid(*transaction);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -22,12 +23,26 @@ struct LastRowSink final : execution::ResultSink {
   Row row;
 };
 
-Status RunQuery(const std::string& text, const Request& request, execution::ResultSink& sink) {
+StatusOr<PlanPointer> PlanQuery(const std::string& text, const Request& request) {
   TL_ASSIGN_OR_RETURN(const sql::Statement query, sql::ParseStatement(text, {}));
   planner::PlanContext context = MakePlanContext(request.session, {});
   context.select_limit = UINT64_MAX;
-  TL_ASSIGN_OR_RETURN(const PlanPointer plan, BuildPlan(query, context));
+  context.settings.is_strict = true;  // The types of indexed expressions depend on it.
+  return BuildPlan(query, context);
+}
+
+Status RunQuery(const std::string& text, const Request& request, execution::ResultSink& sink) {
+  TL_ASSIGN_OR_RETURN(const PlanPointer plan, PlanQuery(text, request));
   return ExecutePlan(*plan, request, &sink).status();
+}
+
+bool IsPublicIndexExpression(const catalog::Table& table, const catalog::Column& column) {
+  const auto has_column = [&](const catalog::Index& index) {
+    return index.state == catalog::SchemaState::kPublic &&
+           std::ranges::count(index.columns, &column - table.columns.data(),
+                              &catalog::IndexColumn::position) != 0;
+  };
+  return column.IsIndexExpression() && std::ranges::any_of(table.indexes, has_column);
 }
 
 StatusOr<Value> ComputeChecksum(const sql::TableName& name, const Request& request) {
@@ -48,8 +63,21 @@ StatusOr<Value> ComputeChecksum(const sql::TableName& name, const Request& reque
   TL_RETURN_IF_ERROR(
       RunQuery(fmt::format("SELECT {} FROM {} LIMIT 1", fmt::join(defaults, ", "), source), request,
                default_sink));
-  binlog::TableChecksum checksum(*table, default_sink.row);
-  TL_RETURN_IF_ERROR(RunQuery("SELECT * FROM " + source, request, checksum));
+  std::string select_list = "*";
+  std::vector<DataType> expression_types;
+  for (const catalog::Column& column : table->columns) {
+    if (!IsPublicIndexExpression(*table, column)) continue;
+    const std::string expression = column.default_expression.value_or("");
+    TL_ASSIGN_OR_RETURN(const sql::ExpressionPointer parsed, sql::ParseExpression(expression));
+    TL_ASSIGN_OR_RETURN(const PlanPointer plan,
+                        PlanQuery(fmt::format("SELECT {} FROM {}", expression, source), request));
+    select_list += ", " + expression;
+    expression_types.push_back(
+        binlog::GetHiddenColumnType(*table, *parsed, plan->columns.types()[0]));
+  }
+  binlog::TableChecksum checksum(*table, default_sink.row, expression_types);
+  TL_RETURN_IF_ERROR(
+      RunQuery(fmt::format("SELECT {} FROM {}", select_list, source), request, checksum));
   return Value::Uint(checksum.value());
 }
 

@@ -57,6 +57,7 @@ LiteralRow OmitVirtualValues(const Table& table, LiteralRow row) {
 std::string FormatRowCondition(const Table& table, const LiteralRow& row) {
   if (!table.HasHiddenKey()) return FormatKey(table, {}) + " = " + FormatKey(table, row);
   std::vector<std::string> conditions;
+  std::string order;
   size_t index = 0;
   for (const catalog::Column& column : table.columns) {
     if (column.is_hidden) continue;
@@ -68,13 +69,18 @@ std::string FormatRowCondition(const Table& table, const LiteralRow& row) {
       condition += fmt::format(" AND CONVERT({} USING utf8mb4) COLLATE utf8mb4_0900_bin <=> {}",
                                name, literal);
     }
+    // The numbers 0 and -0 are equal, and a dump has lost the sign.
+    if (column.type.IsFloatingPoint() && literal.find("0.0000000000000000e") <= 1) {
+      order += fmt::format("{} LEFT({}, 1) <> '{}'", order.empty() ? " ORDER BY" : ",", name,
+                           literal[0]);
+    }
     // The JSON values 1 and 1.0 are equal.
     if (column.type.id == TypeId::kJson) {
       condition += fmt::format(" AND CAST({} AS BINARY) <=> CAST({} AS BINARY)", name, literal);
     }
   }
   if (conditions.empty()) conditions.emplace_back("TRUE");
-  return fmt::format("{} LIMIT 1", fmt::join(conditions, " AND "));
+  return fmt::format("{}{} LIMIT 1", fmt::join(conditions, " AND "), order);
 }
 
 // MySQL does not log the rows that a referential action changes.

@@ -119,6 +119,7 @@ Status Connect(const SourceOptions& options, MYSQL* client) {
 std::optional<std::string> ReadSystemTimeZone(MYSQL* client) {
   constexpr int kMonthCount = (2038 - 1970) * 12;
   std::vector<std::string> offsets;
+  offsets.reserve(kMonthCount);
   for (int month = 0; month < kMonthCount; ++month) {
     offsets.push_back(fmt::format(
         "TIMESTAMPDIFF(MINUTE, '{0}-{1}-15', CONVERT_TZ('{0}-{1}-15', '+00:00', 'SYSTEM'))",

@@ -285,6 +285,7 @@ class Alteration {
   Status ApplyOptions() {
     const sql::TableOptions& options = statement_.options;
     table_.comment = options.comment.value_or(table_.comment);
+    SetRowFormat(options, table_, builder_);
     table_.auto_increment_start =
         std::max<uint64_t>(options.auto_increment.value_or(table_.auto_increment_start), 1);
     TL_ASSIGN_OR_RETURN(table_.collation, ResolveCollationName(options.text, table_.collation));
@@ -561,7 +562,7 @@ class Alteration {
   Status AddNewConstraints() {
     const size_t foreign_key_count = table_.foreign_keys.size();
     const size_t check_count = table_.checks.size();
-    TL_RETURN_IF_ERROR(AddConstraints(statement_.added, table_, builder_));
+    TL_RETURN_IF_ERROR(AddConstraints(statement_.added, table_, builder_, old_.foreign_keys));
     for (const ForeignKey& key : std::span(table_.foreign_keys).subspan(foreign_key_count)) {
       transition_.added_foreign_keys.insert(key.name);
     }

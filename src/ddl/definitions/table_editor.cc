@@ -32,7 +32,6 @@ StatusOr<uint32_t> FindKeyColumn(const Table& table, std::string_view name) {
   return MakeError(errors::kUnknownKeyColumn, "Key column '{}' doesn't exist in table", name);
 }
 
-// Returns `table`_`infix`_N, with N above that of every constraint so named.
 Status RefuseVirtualParentColumns(const catalog::ForeignKey& key, const Table& parent) {
   for (const std::string& name : key.parent_columns) {
     const std::optional<uint32_t> position = parent.FindColumn(name);
@@ -45,25 +44,43 @@ Status RefuseVirtualParentColumns(const catalog::ForeignKey& key, const Table& p
 }
 
 template <typename Constraint>
-std::string MakeConstraintName(const Table& table, std::string_view infix,
-                               const std::vector<Constraint>& constraints) {
-  const std::string prefix = fmt::format("{}_{}_", table.name, infix);
-  uint64_t maximum = 0;
-  for (const Constraint& constraint : constraints) {
-    if (!constraint.name.starts_with(prefix)) continue;
-    uint32_t number = 0;
-    const std::string_view digits = std::string_view(constraint.name).substr(prefix.size());
-    std::from_chars(digits.data(), digits.data() + digits.size(), number);
-    maximum = std::max<uint64_t>(maximum, number);
-  }
-  return prefix + std::to_string(maximum + 1);
-}
-
-template <typename Constraint>
 bool HasName(const std::vector<Constraint>& constraints, std::string_view name) {
   return std::ranges::any_of(
       constraints, [&](const Constraint& other) { return AreNamesEqual(other.name, name); });
 }
+
+// Names the unnamed constraints of one statement TABLE_INFIX_N, as MySQL does. A replicated
+// statement refers to them by MySQL's names.
+class ConstraintNamer {
+ public:
+  // N starts above that of each of `counted` that has such a name.
+  template <typename Constraints>
+  ConstraintNamer(const Table& table, std::string_view infix, const Constraints& counted)
+      : prefix_(fmt::format("{}_{}_", table.name, infix)) {
+    for (const auto& constraint : counted) {
+      const std::string& name = constraint.name;
+      uint32_t number = 0;
+      std::from_chars(name.data() + std::min(prefix_.size(), name.size()),
+                      name.data() + name.size(), number);
+      if (name == FormatName(number)) number_ = std::max<uint64_t>(number_, number);
+    }
+  }
+
+  // Skips the names that the table or the statement has.
+  template <typename Constraints, typename Definitions>
+  std::string TakeName(const Constraints& constraints, const Definitions& definitions) {
+    while (true) {
+      std::string name = FormatName(++number_);
+      if (!HasName(constraints, name) && !HasName(definitions, name)) return name;
+    }
+  }
+
+ private:
+  std::string FormatName(uint64_t number) const { return prefix_ + std::to_string(number); }
+
+  const std::string prefix_;
+  uint64_t number_ = 0;
+};
 
 Status ChooseIndexName(const sql::IndexDefinition& definition, const Table& table, Index& index) {
   if (definition.kind == sql::IndexDefinition::Kind::kPrimary) {
@@ -145,7 +162,8 @@ void ResolveParentColumns(const Table& parent, ForeignKey& key) {
   }
 }
 
-Status AddForeignKey(const sql::ForeignKeyDefinition& definition, Table& table,
+Status AddForeignKey(const sql::ForeignKeyDefinition& definition,
+                     absl::FunctionRef<std::string()> make_name, Table& table,
                      ChangeBuilder& builder) {
   ForeignKey key{.name = definition.name,
                  .parent_database = definition.parent.database.empty() ? table.database
@@ -155,7 +173,7 @@ Status AddForeignKey(const sql::ForeignKeyDefinition& definition, Table& table,
                  .on_delete = static_cast<catalog::ReferentialAction>(definition.on_delete),
                  .on_update = static_cast<catalog::ReferentialAction>(definition.on_update)};
   if (key.name.empty()) {
-    key.name = MakeConstraintName(table, "ibfk", table.foreign_keys);
+    key.name = make_name();
   } else {
     TL_RETURN_IF_ERROR(ValidateName(key.name, NameKind::kIndex));
   }
@@ -196,10 +214,11 @@ Status AddForeignKey(const sql::ForeignKeyDefinition& definition, Table& table,
   return OkStatus();
 }
 
-Status AddCheck(const sql::CheckDefinition& definition, Table& table) {
+Status AddCheck(const sql::CheckDefinition& definition, absl::FunctionRef<std::string()> make_name,
+                Table& table) {
   catalog::CheckConstraint check{.name = definition.name, .is_enforced = definition.is_enforced};
   if (check.name.empty()) {
-    check.name = MakeConstraintName(table, "chk", table.checks);
+    check.name = make_name();
   } else {
     TL_RETURN_IF_ERROR(ValidateName(check.name, NameKind::kIndex));
   }
@@ -294,7 +313,14 @@ Status SetTtl(const sql::TableOptions& options, Table& table) {
   return OkStatus();
 }
 
-Status AddConstraints(const sql::TableElements& elements, Table& table, ChangeBuilder& builder) {
+void SetRowFormat(const sql::TableOptions& options, Table& table, const ChangeBuilder& builder) {
+  if (builder.session().active_version < cluster_version::kSafetyFixes) return;
+  table.has_dynamic_row_format =
+      options.has_dynamic_row_format.value_or(table.has_dynamic_row_format);
+}
+
+Status AddConstraints(const sql::TableElements& elements, Table& table, ChangeBuilder& builder,
+                      std::span<const catalog::ForeignKey> old_keys) {
   if (table.foreign_keys.size() + table.checks.size() + elements.foreign_keys.size() +
           elements.checks.size() >
       kMaxConstraintCount) {
@@ -302,9 +328,16 @@ Status AddConstraints(const sql::TableElements& elements, Table& table, ChangeBu
                      kMaxConstraintCount);
   }
   for (const auto& index : elements.indexes) TL_RETURN_IF_ERROR(AddIndex(index, table, builder));
+  // MySQL counts the foreign keys that the statement drops, but not the checks.
+  ConstraintNamer key_namer(table, "ibfk", old_keys);
+  ConstraintNamer check_namer(table, "chk", table.checks);
+  const auto name_key = [&] {
+    return key_namer.TakeName(table.foreign_keys, elements.foreign_keys);
+  };
+  const auto name_check = [&] { return check_namer.TakeName(table.checks, elements.checks); };
   for (const auto& key : elements.foreign_keys)
-    TL_RETURN_IF_ERROR(AddForeignKey(key, table, builder));
-  for (const auto& check : elements.checks) TL_RETURN_IF_ERROR(AddCheck(check, table));
+    TL_RETURN_IF_ERROR(AddForeignKey(key, name_key, table, builder));
+  for (const auto& check : elements.checks) TL_RETURN_IF_ERROR(AddCheck(check, name_check, table));
   return OkStatus();
 }
 

@@ -33,11 +33,13 @@ Status ValidateNewIndexName(std::string_view name, const catalog::Table& table);
 Status SetShardKey(const std::vector<std::string>& names, const sql::TableOptions& options,
                    catalog::Table& table);
 Status SetTtl(const sql::TableOptions& options, catalog::Table& table);
+void SetRowFormat(const sql::TableOptions& options, catalog::Table& table,
+                  const ChangeBuilder& builder);
 
 // Adds the indexes and constraints of `elements`, but not its columns. A primary key becomes a
-// unique index named PRIMARY at the end of the indexes.
+// unique index named PRIMARY at the end of the indexes. `old_keys` are those before the statement.
 Status AddConstraints(const sql::TableElements& elements, catalog::Table& table,
-                      ChangeBuilder& builder);
+                      ChangeBuilder& builder, std::span<const catalog::ForeignKey> old_keys = {});
 
 // Makes the index named PRIMARY, or else a new hidden key, the one that stores the rows. Derives
 // the shard key from it unless the table has an explicit one. The table must have no hidden parts.

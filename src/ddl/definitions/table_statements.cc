@@ -44,6 +44,7 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
       .auto_increment_start = std::max<uint64_t>(statement.options.auto_increment.value_or(1), 1),
       .comment = statement.options.comment.value_or(""),
       .is_temporary = statement.is_temporary};
+  SetRowFormat(statement.options, table, builder);
   TL_ASSIGN_OR_RETURN(table.collation,
                       ResolveCollationName(statement.options.text, database.collation));
   const std::vector<sql::ColumnDefinition>& columns = statement.elements.columns;

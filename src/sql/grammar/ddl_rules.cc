@@ -242,8 +242,11 @@ bool AcceptTableOption(TokenStream& tokens, TableOptions& options) {
     if (engine != "innodb" && engine != "myisam" && engine != "memory" && engine != "rocksdb") {
       tokens.FailUnsupported("the storage engine " + engine);
     }
-  } else if (tokens.AcceptAny({"ROW_FORMAT", "KEY_BLOCK_SIZE", "STATS_PERSISTENT", "MAX_ROWS",
-                               "MIN_ROWS", "STATS_AUTO_RECALC", "STATS_SAMPLE_PAGES", "PACK_KEYS",
+  } else if (tokens.AcceptAny({"ROW_FORMAT =", "ROW_FORMAT"})) {
+    options.has_dynamic_row_format = tokens.Is("DYNAMIC");
+    tokens.Advance();
+  } else if (tokens.AcceptAny({"KEY_BLOCK_SIZE", "STATS_PERSISTENT", "MAX_ROWS", "MIN_ROWS",
+                               "STATS_AUTO_RECALC", "STATS_SAMPLE_PAGES", "PACK_KEYS",
                                "AVG_ROW_LENGTH", "CHECKSUM", "DELAY_KEY_WRITE", "COMPRESSION"})) {
     tokens.Accept("=");
     tokens.Advance();

@@ -36,6 +36,10 @@ SHARD_TABLES = [
 ]
 UUID = "ffffffff-0000-0000-0000-000000000001"
 CASCADING_KEY = "FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"
+INDEXED_EXPRESSIONS = """a + 1; t + 1; t * t; ABS(a); -t; a % 7; YEAR(d); MONTH(d); LENGTH(h);
+    b IS NULL; LOWER(h); CONCAT(a, h); UNHEX(MD5(h)); m / 3; ROUND(m); FLOOR(m); ABS(f); DATE(d);
+    CAST(h AS CHAR(20)); CAST(a AS UNSIGNED); COALESCE(t, 0); IF(a, 1, NULL); CRC32(h); a DIV 2;
+    TO_DAYS(d); IFNULL(h, ''); a & 1; CASE WHEN a THEN b END; b > 1""".split(";")
 
 
 def get_checksums(connection, *tables):
@@ -218,6 +222,32 @@ def test_equal_json_values_identify_different_rows(source, connection, database)
     query(source, "DELETE FROM t WHERE JSON_TYPE(document) = IF(id % 2, 'DOUBLE', 'INTEGER')")
     wait_for_replica(connection, source)
     assert_equal_rows(source, connection, database)
+
+
+def test_signs_of_zero_identify_different_rows(source, connection, database):
+    query(source, "CREATE TABLE t (id INT, amount DOUBLE)")
+    query(source, "INSERT INTO t VALUES " + ", ".join(f"({i}, 0), ({i}, -0e0)" for i in range(20)))
+    query(source, "DELETE FROM t WHERE LEFT(amount, 1) = IF(id % 2, '-', '0')")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+def test_generated_names_of_foreign_keys_equal_those_of_mysql(source, connection, database):
+    for statement in (
+        "CREATE TABLE t (id INT PRIMARY KEY)",
+        f"CREATE TABLE c (id INT, CONSTRAINT c_ibfk_5 {CASCADING_KEY}, {CASCADING_KEY},"
+        " CONSTRAINT c_chk_5 CHECK (id > 0), CHECK (id > 1))",
+        f"ALTER TABLE c DROP FOREIGN KEY c_ibfk_5, ADD CONSTRAINT c_ibfk_9 {CASCADING_KEY},"
+        f" ADD {CASCADING_KEY}, DROP CHECK c_chk_5, ADD CHECK (id > 2)",
+        f"ALTER TABLE c ADD CONSTRAINT c_ibfk_20x {CASCADING_KEY}",
+        f"ALTER TABLE c ADD CONSTRAINT c_ibfk_030 {CASCADING_KEY}",
+        f"ALTER TABLE c ADD {CASCADING_KEY}, ADD {CASCADING_KEY}",
+    ):
+        query(source, statement)
+    wait_for_replica(connection, source)
+    names = "SELECT constraint_name FROM information_schema.table_constraints"
+    names += f" WHERE table_schema = '{database}'"
+    assert sorted(query(connection, names)) == sorted(query(source, names))
 
 
 @pytest.mark.parametrize("statement", ["TRUNCATE t", "RENAME TABLE t TO x, u TO t, x TO u"])
@@ -413,6 +443,31 @@ def test_checksums_equal_those_of_mysql(source, connection):
     ] == []
 
 
+def test_checksums_with_expression_indexes_and_row_formats_equal_those_of_mysql(source, connection):
+    columns = (
+        "a INT NOT NULL, b INT, h CHAR(3) NOT NULL, t TINYINT, d DATE, m DECIMAL(6, 2), f FLOAT"
+    )
+    definitions = [f"({columns}, KEY (({value})))" for value in INDEXED_EXPRESSIONS]
+    definitions += [f"({columns}) ROW_FORMAT = {name}" for name in ("DYNAMIC", "COMPACT")]
+    definitions += [f"({columns}, KEY ((b * 2), (LOWER(h))), KEY ((a > 1)))"] * 2
+    # Without strict mode, MySQL derives NOT NULL for more functions.
+    query(source, "SET sql_mode = DEFAULT")
+    names = [f"t{index}" for index in range(len(definitions))]
+    for name, definition in zip(names, definitions, strict=True):
+        query(source, f"CREATE TABLE {name} {definition}")
+        query(source, f"INSERT INTO {name} VALUES (1, 2, 'X', 3, '2020-01-02', 1.5, 2.5)")
+        query(source, f"INSERT INTO {name} (a, h) VALUES (2, '')")
+    query(source, f"ALTER TABLE {names[-1]} ADD added INT DEFAULT 5")
+    query(source, f"ALTER TABLE {names[-2]} DROP KEY functional_index, ROW_FORMAT = DYNAMIC")
+    wait_for_replica(connection, source)
+    assert [
+        definition.removeprefix(f"({columns}")
+        for name, definition in zip(names, definitions, strict=True)
+        if get_checksums(connection, name) != get_checksums(source, name)
+    ] == []
+    assert "ROW_FORMAT=DYNAMIC" in query(connection, f"SHOW CREATE TABLE {names[-2]}")[0][1]
+
+
 def test_divergence_stops_the_channel_until_the_transaction_is_skipped(source, connection):
     query(source, "CREATE TABLE t (id INT PRIMARY KEY)")
     query(source, "INSERT INTO t VALUES (1)")
@@ -582,6 +637,23 @@ def test_newer_dump_does_not_make_a_channel_skip_rows_of_empty_tables(start_clus
         follow_server(connection, mysql, "")
         wait_for_replica(connection, mysql)
         assert_known_bug_fixed(query(connection, "SELECT * FROM unfilled.t"), "the row is missing")
+
+
+def test_channel_omits_the_transactions_of_its_own_cluster(start_cluster, mysql):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
+    with cluster.connect() as connection:
+        query(connection, "SET GLOBAL gtid_purged = %s", get_position(mysql)[2])
+        query(connection, "SET GLOBAL log_bin = ON")
+        follow_cluster(mysql, cluster, 0)
+        query(connection, "CREATE DATABASE returned")
+        query(connection, "CREATE TABLE returned.t (id INT)")
+        query(connection, "INSERT INTO returned.t VALUES (1)")
+        wait_for_replica(mysql, connection)
+        query(mysql, "STOP REPLICA")
+        query(mysql, "INSERT INTO returned.t VALUES (2)")
+        follow_server(connection, mysql, "")
+        wait_for_replica(connection, mysql)
+        assert_equal_rows(mysql, connection, "returned")
 
 
 def test_two_shards_move_in_through_failovers_and_back(start_cluster, mysql):
