@@ -221,7 +221,7 @@ StatusOr<std::vector<Run>> ArchiveFiles::ReadRuns(io::Disk& disk, const std::str
     if (run.has_expired_records()) run.set_start_timestamp(std::max(run.start_timestamp(), first));
     runs.push_back(std::move(run));
   }
-  uint64_t min_timestamp = first;
+  uint64_t min_timestamp = 0;
   for (const uint64_t timestamp : marked_timestamps) {
     if (timestamp < min_timestamp || timestamp >= last.timestamp()) continue;
     // The storage can have been unmounted, or an operator can have restored the object.
@@ -374,11 +374,12 @@ StatusOr<ObjectIndex> ArchiveFiles::VerifyObject(io::Disk& disk, std::string_vie
   return DescribeObjectError(location_, path, status);
 }
 
-StatusOr<bool> ArchiveFiles::MarkLostObject(std::string_view stream, uint64_t timestamp) const {
+StatusOr<bool> ArchiveFiles::MarkLostObject(std::string_view stream, uint64_t timestamp,
+                                            uint64_t expiry_timestamp) const {
   TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location_.ListDirectory(stream));
   TL_ASSIGN_OR_RETURN(const uint64_t first, FindFirstObject(stream, ParseNumbers(names)));
   // Storage that is not mounted has no first object.
-  if (first == 0 || timestamp < first ||
+  if (first == 0 || timestamp < std::min(first, expiry_timestamp) ||
       std::ranges::binary_search(ParseNumbers(names, kLostMarkPrefix), timestamp)) {
     return false;
   }

@@ -70,8 +70,10 @@ class ArchiveFiles {
   StatusOr<ObjectIndex> VerifyObject(io::Disk& disk, std::string_view stream,
                                      uint64_t timestamp) const;
   // Makes inventories omit the object's records for as long as it is unreadable. Returns false if
-  // it is marked already, or has expired.
-  StatusOr<bool> MarkLostObject(std::string_view stream, uint64_t timestamp) const;
+  // it is marked already, or can have expired: it precedes both the stream's first object and
+  // `expiry_timestamp`.
+  StatusOr<bool> MarkLostObject(std::string_view stream, uint64_t timestamp,
+                                uint64_t expiry_timestamp = UINT64_MAX) const;
   // Returns the ascending timestamps of the objects from `first` to `last`, inclusive.
   StatusOr<std::vector<uint64_t>> ListObjects(std::string_view stream, uint64_t first,
                                               uint64_t last) const;

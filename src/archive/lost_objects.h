@@ -27,9 +27,9 @@ class ObjectVerifier {
   };
 
   // Reads `streams` from their ends backwards, and continues where the previous call has stopped.
-  // Returns whether it has marked an object.
+  // Objects below `expiry_timestamp` can have expired. Returns whether it has marked an object.
   StatusOr<bool> VerifyNextObjects(const ArchiveFiles& files, std::span<const std::string> streams,
-                                   Limits limits);
+                                   uint64_t expiry_timestamp, Limits limits);
 
  private:
   std::string stream_;

@@ -34,6 +34,7 @@ void StreamWriter::UpdatePartitions() {
     } else if (is_primary) {
       partitions_[id] = {
           .timeline = partition.loss_epoch(),
+          .promotion_lsn = resources_.log->GetCommittedPosition(id).lsn,
           .archived_wall_time = ReadWallTime(*resources_.environment.clock, *resources_.control),
           .closed_wall_time = start_wall_time_};
     } else {
@@ -109,13 +110,15 @@ Status StreamWriter::ResumePartitions(const ArchiveFiles& files) {
 StatusOr<Inventory> StreamWriter::ReadInventory(const ArchiveFiles& files,
                                                 std::span<const PartitionId> partitions) const {
   TL_RETURN_IF_ERROR(files.CheckOwner(resources_.control->GetMap()->state().cluster_id()));
-  // The hints of a successor's base copy do not lead to the records before a gap.
-  const auto was_demoted = [&](PartitionId id) {
-    return partitions_.contains(id) && partitions_.at(id).was_demoted;
-  };
-  if (std::ranges::any_of(partitions, was_demoted)) return files.ReadInventory();
   TL_ASSIGN_OR_RETURN(Inventory inventory, files.ReadHintedInventory(partitions));
-  const auto is_unknown = [&](PartitionId id) { return inventory.GetRanges(id).empty(); };
+  const auto is_unknown = [&](PartitionId id) {
+    if (inventory.GetRanges(id).empty()) return true;
+    // The hints of a successor's base copy do not lead to the records before a gap.
+    const auto entry = partitions_.find(id);
+    return entry != partitions_.end() && entry->second.was_demoted &&
+           inventory.GetRanges(id).front().runs.front().first_lsn() >
+               entry->second.promotion_lsn + 1;
+  };
   if (std::ranges::any_of(partitions, is_unknown)) return files.ReadInventory();
   return inventory;
 }

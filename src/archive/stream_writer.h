@@ -72,6 +72,7 @@ class StreamWriter {
     // Then a successor can have archived later records before this writer has resumed.
     bool was_demoted = false;
     bool has_hint = false;
+    Lsn promotion_lsn = 0;  // The last one that was committed when this copy became the primary.
     Lsn read_lsn = 0;
     // The first is for the lag, and is the time of the promotion until the writer has resumed.
     uint64_t archived_wall_time = 0;

@@ -1,5 +1,6 @@
 // The log archive gets no gap while any leaf has the records, and reports the other gaps.
 
+#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
@@ -125,6 +126,19 @@ TEST_F(ArchiveGapTest, LostObjectsAreWrittenAgainFromTheRetainedLog) {
   ASSERT_EQ(bucket_->RemoveFile(InsertRowsAndGetObject()), OkStatus());
   const std::string path = InsertRowsAndGetObject();
   bucket_->disk().CorruptByte(path, bucket_->disk().CaptureImage().files.at(path).size - 1);
+  cluster_->RunFor(60s);
+  ExpectNoGap();
+}
+
+TEST_F(ArchiveGapTest, LostFirstObjectOfAStreamIsNotTakenForAnExpiredOne) {
+  StartPair();
+  const std::vector<std::string> earlier_paths = ListArchiveFiles("/log/log-");
+  cluster_->GetPrimary(0).Kill();
+  cluster_->RunFor(3s);
+  InsertRowsAndGetObject();
+  std::vector<std::string> paths = ListArchiveFiles("/log/log-");
+  std::erase_if(paths, [&](const auto& path) { return std::ranges::count(earlier_paths, path); });
+  ASSERT_EQ(bucket_->RemoveFile(paths.front()), OkStatus());
   cluster_->RunFor(60s);
   ExpectNoGap();
 }

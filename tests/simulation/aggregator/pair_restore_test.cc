@@ -43,6 +43,17 @@ class PairRestoreTest : public LogArchiveFixture {
     return fmt::format("REMOVE LEAF '{}', '{}' FORCE", first_leaf_->name(), second_leaf_->name());
   }
 
+  // Only a reader of the whole inventory needs that stream.
+  void AddUnreadableStream() {
+    const std::string object_path = ListArchiveFiles("/log-").front();
+    const std::string stream_path =
+        object_path.substr(0, object_path.rfind('-')) + "-0000000000000001";
+    ASSERT_EQ(bucket_->CreateDirectories(stream_path), OkStatus());
+    bucket_->SetRequestHandler([=](const std::string& path) {
+      return path == stream_path ? MakeError(errors::kIo, "timeout") : OkStatus();
+    });
+  }
+
   void ExpectConsistentIndexes() {
     cluster_->RunFor(5s);  // The master deletes the former rows meanwhile.
     ExpectConsistentEntries(aggregator_index_);
@@ -268,19 +279,32 @@ TEST_F(PairRestoreTest, GapWithoutAFailedRequestRenewsTheBaseCopies) {
 TEST_F(PairRestoreTest, NewPrimaryArchivesWithoutReadingEarlierStreams) {
   StartBank();
   WaitForBaseCopies();
-  const std::string object_path = ListArchiveFiles("/log-").front();
-  const std::string stream_path =
-      object_path.substr(0, object_path.rfind('-')) + "-0000000000000001";
-  ASSERT_EQ(bucket_->CreateDirectories(stream_path), OkStatus());
-  bucket_->SetRequestHandler([=](const std::string& path) {
-    return path == stream_path ? MakeError(errors::kIo, "timeout") : OkStatus();
-  });
+  AddUnreadableStream();
   first_leaf_->Kill();
   cluster_->RunFor(5s);
   InsertTransfers(0);
   cluster_->RunFor(2s);
   second_leaf_->Kill();
   cluster_->RunFor(3s);
+  bucket_->SetRequestHandler(nullptr);
+  Execute(MakeForceStatement());
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM transfers"), "200");
+}
+
+TEST_F(PairRestoreTest, FormerPrimaryArchivesWithoutReadingEarlierStreams) {
+  StartBank();
+  WaitForBaseCopies();
+  AddUnreadableStream();
+  // The second leaf gives the primaries back before it has archived any of their records.
+  bucket_->SetReachable(false);
+  first_leaf_->Kill();
+  cluster_->RunFor(3s);
+  cluster_->StartNode(*first_leaf_);
+  ExpectHealthy();
+  bucket_->SetReachable(true);
+  InsertTransfers(0);
+  cluster_->RunFor(3s);
+  LosePair();
   bucket_->SetRequestHandler(nullptr);
   Execute(MakeForceStatement());
   EXPECT_EQ(Query("SELECT COUNT(*) FROM transfers"), "200");
