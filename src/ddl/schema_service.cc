@@ -122,17 +122,26 @@ struct CommandRunner {
   }
 
   StatusOr<StatementResult> operator()(const sql::AlterTable& command) const {
-    StatusOr<StatementResult> result = RunJob(command, client);
+    // An aggregator of an earlier version may resume the statement, and expects a second job.
+    const bool is_one_job = session.active_version >= cluster_version::kSafetyFixes;
+    const auto run_job = [&](JobClient::Planner plan_clauses) {
+      return RunPlannedJob(client, [&](ChangeBuilder& builder) -> Status {
+        TL_RETURN_IF_ERROR(plan_clauses(builder));
+        return is_one_job ? PlanNewName(command, builder) : OkStatus();
+      });
+    };
+    StatusOr<StatementResult> result =
+        run_job([&](ChangeBuilder& builder) { return PlanChange(command, builder); });
     if (HasUnnumberedRows(command, result.status())) {
       uint64_t highest_value = 0;
       TL_RETURN_IF_ERROR(
           RetryUntilCancelled([this] { return client.CheckInterrupt(); },
                               [&] { return ReadHighestValue(command, highest_value); }));
-      result = RunPlannedJob(client, [&](ChangeBuilder& builder) {
+      result = run_job([&](ChangeBuilder& builder) {
         return PlanChangeWithNumbering(command, highest_value, builder);
       });
     }
-    if (!result.ok() || !command.new_name.has_value()) return result;
+    if (!result.ok() || is_one_job || !command.new_name.has_value()) return result;
     const auto qualify = [this](const sql::TableName& name) {
       return sql::TableName{name.database.empty() ? session.database : name.database, name.name};
     };

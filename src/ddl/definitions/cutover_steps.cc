@@ -101,6 +101,30 @@ std::vector<TableId> ListDrainedTables(const Step& step, const catalog::Catalog&
   return ids;
 }
 
+// Returns whether step `index` has needed a drain step.
+bool InsertDrainStep(const catalog::Catalog& base, int index, bool is_reversible,
+                     catalog::CatalogEditor& editor, Job& job) {
+  if (index > 0 && job.steps(index - 1).ends_under_table_lock()) return false;
+  Step& cutover = *job.mutable_steps(index);
+  const std::vector<TableId> table_ids = ListDrainedTables(cutover, base);
+  if (table_ids.empty() && !cutover.fences_views()) return false;
+
+  Step drain;
+  drain.set_is_reversible(is_reversible);
+  drain.set_fences_views(cutover.fences_views());
+  drain.set_ends_under_table_lock(!table_ids.empty());
+  if (is_reversible && job.rollback_steps().empty()) job.add_rollback_steps();
+  // The tables share one lock.
+  const catalog::StorageId lock_id = table_ids.empty() ? 0 : editor.AllocateId();
+  for (const TableId id : table_ids) {
+    AddVersionChange(id, drain).set_lock_storage_id(lock_id);
+    AddVersionChange(id, cutover).set_lock_storage_id(0);
+    if (is_reversible) AddVersionChange(id, *job.mutable_rollback_steps(0)).set_lock_storage_id(0);
+  }
+  InsertStep(std::move(drain), index, job);
+  return true;
+}
+
 }  // namespace
 
 Status MarkCutovers(const catalog::Catalog& base, Job& job) {
@@ -118,27 +142,16 @@ bool AddDrainStep(const catalog::Catalog& base, catalog::CatalogEditor& editor, 
   // Only the first irreversible step can follow a reversible one.
   const int index = static_cast<int>(std::ranges::find(job.steps(), false, &Step::is_reversible) -
                                      job.steps().begin());
-  if (index == job.steps_size() || (index > 0 && job.steps(index - 1).ends_under_table_lock())) {
-    return false;
-  }
-  Step& cutover = *job.mutable_steps(index);
-  const std::vector<TableId> table_ids = ListDrainedTables(cutover, base);
-  if (table_ids.empty() && !cutover.fences_views()) return false;
-
-  Step drain;
-  drain.set_is_reversible(true);
-  drain.set_fences_views(cutover.fences_views());
-  drain.set_ends_under_table_lock(!table_ids.empty());
-  if (job.rollback_steps().empty()) job.add_rollback_steps();
-  // The tables share one lock.
-  const catalog::StorageId lock_id = table_ids.empty() ? 0 : editor.AllocateId();
-  for (const TableId id : table_ids) {
-    AddVersionChange(id, drain).set_lock_storage_id(lock_id);
-    AddVersionChange(id, cutover).set_lock_storage_id(0);
-    AddVersionChange(id, *job.mutable_rollback_steps(0)).set_lock_storage_id(0);
-  }
-  InsertStep(std::move(drain), index, job);
-  return true;
+  const int last_index = job.steps_size() - 1;
+  if (index > last_index) return false;
+  // The last step of an ALTER TABLE can rename its table.
+  const auto renames_table = [&](const TableChange& change) {
+    return change.table_id() == job.table_id() && change.is_replaced() && !change.is_dropped();
+  };
+  const bool drains_renaming =
+      index < last_index && std::ranges::any_of(job.steps(last_index).tables(), renames_table) &&
+      InsertDrainStep(base, last_index, /*is_reversible=*/false, editor, job);
+  return InsertDrainStep(base, index, /*is_reversible=*/true, editor, job) || drains_renaming;
 }
 
 bool HasReassignedColumnName(const Table& earlier, const Table& later) {

@@ -18,7 +18,8 @@ Status MarkCutovers(const catalog::Catalog& base, Job& job);
 // Precedes a cutover of existing tables or views with a reversible step, which
 // waits for the open writers and for all partitions while the former definitions stay in use.
 // Otherwise statements would wait for those. Needs cluster_version::kSafetyFixes. `editor`
-// allocates the id of the table lock. Returns whether it has added a step.
+// allocates the id of the table lock. Returns whether it has added a step. The renaming that ends
+// an ALTER TABLE gets such a step too, which cannot be reversed.
 bool AddDrainStep(const catalog::Catalog& base, catalog::CatalogEditor& editor, Job& job);
 
 // Returns whether a name has passed from one column to another between two versions of a table.

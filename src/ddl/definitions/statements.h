@@ -33,9 +33,11 @@ Status PlanChange(const sql::CreateTable& statement, ChangeBuilder& builder);
 Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder);
 Status PlanChange(const sql::TruncateTable& statement, ChangeBuilder& builder);
 Status PlanChange(const sql::RenameTables& statement, ChangeBuilder& builder);
+// Appends the RENAME TO of `statement`, if it has one, to the job of its other clauses.
+Status PlanNewName(const sql::AlterTable& statement, ChangeBuilder& builder);
 
 // alter_table.cc
-// Only checks that `statement.new_name` is free: renaming is a job of its own.
+// Only checks that `statement.new_name` is free; see PlanNewName().
 Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder);
 // That job only reads a column that becomes AUTO_INCREMENT. Returns whether its `outcome` means
 // that the column has NULL or 0.

@@ -13,8 +13,10 @@
 #include "ddl/definitions/generated_columns.h"
 #include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/materialized_views.h"
+#include "ddl/definitions/publication.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
+#include "types/utf8.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -86,6 +88,11 @@ StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableNam
   }
   table.auto_increment_start = 1;
   SetTableName(name, table);
+  // In MySQL, the name of a check is unique in its database. The numbers follow the former names.
+  std::ranges::sort(table.checks, {},
+                    [](const catalog::CheckConstraint& check) { return ToLowerAscii(check.name); });
+  for (size_t i = 0; i < table.checks.size(); ++i)
+    table.checks[i].name = fmt::format("{}_chk_{}", name.name, i + 1);
   ReplaceStorage(table, builder);
   MarkGeneratedValuesCurrent(builder.session().active_version, table);
   return table;
@@ -94,9 +101,11 @@ StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableNam
 // Applies renames in order to copies of the affected tables and views.
 class Renamer {
  public:
-  explicit Renamer(ChangeBuilder& builder)
+  // `publication` is the result of the earlier steps of the job.
+  Renamer(ChangeBuilder& builder, const Publication& publication)
       : builder_(builder), step_(*builder.job().add_steps()), entries_(builder.catalog()) {
-    for (const auto& [id, table] : builder.catalog().tables()) tables_[id] = table;
+    for (const auto& [id, table] : builder.catalog().tables())
+      tables_[id] = publication.FindTable(id);
     for (const auto& [database_name, database] : builder.catalog().databases()) {
       for (const auto& [name, view] : database.views) views_[{database_name, name}] = &view;
     }
@@ -302,13 +311,30 @@ Status PlanChange(const sql::TruncateTable& statement, ChangeBuilder& builder) {
 }
 
 Status PlanChange(const sql::RenameTables& statement, ChangeBuilder& builder) {
-  Renamer renamer(builder);
+  Renamer renamer(builder, Publication(builder.catalog()));
   for (const auto& [old_name, new_name] : statement.renames) {
     TL_ASSIGN_OR_RETURN(const sql::TableName from, builder.Qualify(old_name));
     TL_ASSIGN_OR_RETURN(const sql::TableName to, builder.Qualify(new_name));
     builder.DescribeJob("RENAME TABLE", from);
     TL_RETURN_IF_ERROR(renamer.Rename(from, to));
   }
+  renamer.FinishStep();
+  return OkStatus();
+}
+
+Status PlanNewName(const sql::AlterTable& statement, ChangeBuilder& builder) {
+  TL_ASSIGN_OR_RETURN(const sql::TableName from, builder.Qualify(statement.table));
+  TL_ASSIGN_OR_RETURN(const sql::TableName to, builder.Qualify(statement.new_name.value_or(from)));
+  if (from == to) return OkStatus();
+  Job& job = builder.job();
+  if (job.steps().empty()) {
+    job.clear_table_id();
+    job.clear_rollback_steps();
+    return PlanChange(sql::RenameTables{{{from, to}}}, builder);
+  }
+  TL_ASSIGN_OR_RETURN(const Publication altered, Publication::FromJob(builder.catalog(), job));
+  Renamer renamer(builder, altered);
+  TL_RETURN_IF_ERROR(renamer.Rename(from, to));
   renamer.FinishStep();
   return OkStatus();
 }

@@ -389,31 +389,6 @@ def test_insert_may_omit_a_column_that_gets_not_null_and_a_default(cluster, data
             assert error.args[0] == RETRYABLE_ERROR
 
 
-@known_bug("journal/bugs/open/alter-with-rename-is-not-atomic.md", is_deterministic=False)
-def test_change_with_a_taken_new_name_has_no_effect(start_cluster):
-    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
-    errors = [ER.TABLE_EXISTS_ERROR]
-    with (
-        ThreadPoolExecutor() as pool,
-        cluster.connect() as connection,
-        cluster.connect() as session,
-        cluster.connect() as writer,
-    ):
-        query(connection, "CREATE DATABASE shop")
-        query(connection, "USE shop")
-        query(connection, "CREATE TABLE t (id INT PRIMARY KEY, a INT)")
-        query(writer, "BEGIN")
-        query(writer, "INSERT INTO shop.t VALUES (1, 1)")
-        change = pool.submit(
-            get_error_number, session, "ALTER TABLE shop.t DROP a, RENAME TO shop.u", errors
-        )
-        wait_until(lambda: query(connection, LAST_JOB)[0][1] == "running", "the job")
-        get_error_number(connection, "CREATE TABLE shop.u (id INT PRIMARY KEY)", errors)
-        query(writer, "COMMIT")
-        is_atomic = not change.result() or query(connection, "SELECT * FROM shop.t") == [(1, 1)]
-    assert_known_bug_fixed(is_atomic, "the statement has failed, but the column is dropped")
-
-
 def test_copies_are_equal_during_an_index_build(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
     with cluster.connect() as connection:

@@ -120,6 +120,38 @@ std::vector<ReplacementCase> ListReplacementCases() {
 
 INSTANTIATE_TEST_SUITE_P(Changes, ReplacementTest, testing::ValuesIn(ListReplacementCases()));
 
+class RenamingAlterationTest : public CutoverTest,
+                               public testing::WithParamInterface<const char*> {};
+
+TEST_P(RenamingAlterationTest, NoOtherStatementTakesTheNewName) {
+  Execute(std::string(kCreateChild));
+  const auto writer = OpenWriter("INSERT INTO events (id) VALUES (3)");
+  StartQuery(*administrator_, fmt::format("ALTER TABLE events {}, RENAME TO archive", GetParam()));
+  StartQuery(*client_, "CREATE TABLE archive (other INT)");
+  ASSERT_EQ(writer->Query("COMMIT"), "OK");
+  EXPECT_THAT(administrator_->ReadAnswer(), StartsWith("OK"));
+  EXPECT_THAT(client_->ReadAnswer(), StartsWith("ERROR 1050"));
+  EXPECT_EQ(Query("SELECT SUM(id) FROM archive"), "6");
+  EXPECT_THAT(Query("SELECT 1 FROM events"), StartsWith("ERROR 1146"));
+  EXPECT_EQ(Query("INSERT INTO orders VALUES (3)"), "OK 1");
+  EXPECT_THAT(Query("DELETE FROM archive"), StartsWith("ERROR 1451"));
+}
+
+TEST_P(RenamingAlterationTest, FailureOfAnotherClauseKeepsTheName) {
+  EXPECT_THAT(Query(fmt::format("ALTER TABLE events {}, ADD CHECK (id > 1), RENAME TO archive",
+                                GetParam())),
+              StartsWith("ERROR 3819"));
+  EXPECT_EQ(Query("SELECT SUM(a), SUM(b) FROM events"), "2,4");
+  Execute("CREATE TABLE archive (other INT)");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Clauses, RenamingAlterationTest,
+    testing::Values("DROP a", "ADD KEY (b)", "MODIFY a TEXT",
+                    "RENAME COLUMN a TO b, RENAME COLUMN b TO a",
+                    "ADD FOREIGN KEY (a) REFERENCES events (id)",
+                    "DROP PRIMARY KEY, ADD PRIMARY KEY (id, b), ADD UNIQUE (id)"));
+
 TEST_F(CutoverTest, StatementsUseTheFormerTableWhileAChangeWaitsForAWriter) {
   for (const char* change :
        {"TRUNCATE events", "DROP TABLE events", "RENAME TABLE events TO old, next TO events",
