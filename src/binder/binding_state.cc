@@ -34,11 +34,15 @@ StatusOr<sql::TableName> BindingState::QualifyName(const sql::TableName& name) c
   return result;
 }
 
-void BindingState::RecordTableUse(const sql::TableName& name, TableOperation operation) {
+void BindingState::RecordTableUse(const sql::TableName& name, TableOperation operation,
+                                  std::string_view alias) {
   TableUse use{name.database, name.name, operation};
   std::vector<TableUse>& uses =
       view_depth == 0 ? properties.table_uses : properties.indirect_table_uses;
-  if (std::ranges::find(uses, use) == uses.end()) uses.push_back(std::move(use));
+  auto found = std::ranges::find(uses, use);
+  if (found == uses.end()) found = uses.insert(found, std::move(use));
+  if (alias.empty()) alias = name.name;
+  if (std::ranges::count(found->aliases, alias) == 0) found->aliases.emplace_back(alias);
 }
 
 void BindingState::RecordDefinerUse(const sql::TableName& name, TableOperation operation) {

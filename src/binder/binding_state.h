@@ -32,7 +32,8 @@ struct BindingState {
 
   // Adds the current database to `name` if it has none. Fails if the user may not see the table.
   StatusOr<sql::TableName> QualifyName(const sql::TableName& name) const;
-  void RecordTableUse(const sql::TableName& name, TableOperation operation);
+  void RecordTableUse(const sql::TableName& name, TableOperation operation,
+                      std::string_view alias = {});
   void RecordDefinerUse(const sql::TableName& name, TableOperation operation);
 
   // Makes each execution check the literals among the `arguments` of the function `name`.

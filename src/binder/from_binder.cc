@@ -226,7 +226,7 @@ StatusOr<BoundFrom> FromBinder::BindNamedTable(const sql::TableReference& refere
     if (table->is_temporary && state_.view_depth > 0)
       return MakeUnsupportedError("a view whose table is hidden by a temporary table");
     TL_RETURN_IF_ERROR(statement_.ChargeWork(1 + table->columns.size() / 4));
-    state_.RecordTableUse(name, TableOperation::kSelect);
+    state_.RecordTableUse(name, TableOperation::kSelect, alias);
     state_.block_tables.emplace(alias, name);
     if (state_.block_depth > 0 && state_.derived_depth == 0) {
       subquery_tables_.push_back(table->id);
@@ -238,7 +238,7 @@ StatusOr<BoundFrom> FromBinder::BindNamedTable(const sql::TableReference& refere
     return from;
   }
   if (const catalog::View* view = state_.context.catalog->FindView(name.database, name.name)) {
-    state_.RecordTableUse(name, TableOperation::kSelect);
+    state_.RecordTableUse(name, TableOperation::kSelect, alias);
     state_.block_tables.emplace(alias, name);
     return BindView(*view, alias, is_nullable);
   }

@@ -82,7 +82,7 @@ Status ApplyLocking(const sql::LockingClause& locking, LogicalQuery& query, Bind
   if (locking.mode == sql::LockingClause::Mode::kShare) return OkStatus();
   for (const auto& [alias, name] : state.block_tables) {
     if (locking.tables.empty() || std::ranges::count(locking.tables, alias) > 0) {
-      state.view == nullptr ? state.RecordTableUse(name, TableOperation::kLock)
+      state.view == nullptr ? state.RecordTableUse(name, TableOperation::kLock, alias)
                             : state.RecordDefinerUse(name, TableOperation::kLock);
     }
   }

@@ -15,11 +15,15 @@ enum class TableOperation : uint8_t { kSelect, kInsert, kUpdate, kDelete, kLock 
 
 // A table or view that the user needs a privilege for. A view stands for the tables under it.
 struct TableUse {
-  bool operator==(const TableUse&) const = default;
+  bool operator==(const TableUse& other) const {
+    return database == other.database && name == other.name && operation == other.operation;
+  }
 
   std::string database;
   std::string name;
   TableOperation operation = TableOperation::kSelect;
+  // The names under which a query or a write uses it, for LOCK TABLES. Empty for other statements.
+  std::vector<std::string> aliases = {};
 };
 
 // A use that the definer of the view whose query has it needs the privilege for.

@@ -156,7 +156,8 @@ Status WriteBinder::AddModifyTarget(Source& source, TableOperation operation,
                                     plan::Modify& modify) {
   source.lock.emplace();
   source.is_written = true;
-  binder_.state().RecordTableUse({source.table->database, source.table->name}, operation);
+  binder_.state().RecordTableUse({source.table->database, source.table->name}, operation,
+                                 source.alias);
   return BindRowRules(source, modify.targets.emplace_back());
 }
 

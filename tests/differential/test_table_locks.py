@@ -32,6 +32,15 @@ SCENARIOS = {
     "read": (f"LOCK TABLES t READ, v READ; {ROW_STATEMENTS}", ROW_STATEMENTS),
     "write": (f"LOCK TABLES t WRITE; {ROW_STATEMENTS}", ROW_STATEMENTS),
     "view": (f"LOCK TABLES v READ; {ROW_STATEMENTS}", ROW_STATEMENTS),
+    "aliases": (
+        "LOCK TABLES t AS a READ, t AS b WRITE, u WRITE; SELECT * FROM t; SELECT * FROM t a, t b;"
+        "SELECT * FROM u a; UPDATE t a SET n = 1; UPDATE t b SET n = 1; INSERT INTO t SET id = 2;"
+        "SELECT * FROM t a FOR UPDATE; DELETE b FROM t b JOIN u USING (id); TRUNCATE t;"
+        "INSERT INTO u SELECT * FROM t a ON DUPLICATE KEY UPDATE n = 1; SELECT * FROM t b;"
+        "ALTER TABLE u RENAME TO w; SELECT * FROM w; SELECT * FROM w u; LOCK TABLES v READ;"
+        "SELECT * FROM v a",
+        "SELECT * FROM t",
+    ),
     "flushed-table": (f"FLUSH TABLES t WITH READ LOCK; {ROW_STATEMENTS}", ROW_STATEMENTS),
     "global": (f"{GLOBAL_LOCK}; {ROW_STATEMENTS}", f"{ROW_STATEMENTS}; {GLOBAL_LOCK}"),
     "backup": (

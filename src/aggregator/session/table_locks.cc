@@ -52,6 +52,27 @@ Status MakeReadLockError(std::string_view table_name) {
                    "Table '{}' was locked with a READ lock and can't be updated", table_name);
 }
 
+// `mode` is that in which the session has locked `name`, if it has.
+Status CheckLockMode(std::optional<Mode> mode, planner::TableOperation operation,
+                     const std::string& name) {
+  if (!mode)
+    return MakeError(errors::kTableNotLocked, "Table '{}' was not locked with LOCK TABLES", name);
+  return *mode < GetAccessMode(operation) ? MakeReadLockError(name) : OkStatus();
+}
+
+// Returns the mode in which `resource`, whose present name is `name`, can be used as `alias`.
+std::optional<Mode> FindAliasMode(std::span<const LockedAlias> locks, locking::Resource resource,
+                                  std::string_view name, std::string_view alias) {
+  std::optional<Mode> mode;
+  for (const LockedAlias& lock : locks) {
+    if (lock.resource == resource &&
+        (!lock.alias || catalog::AreNamesEqual(lock.alias->empty() ? name : *lock.alias, alias))) {
+      mode = std::max(mode.value_or(lock.mode), lock.mode);
+    }
+  }
+  return mode;
+}
+
 }  // namespace
 
 struct TableLocks::HeldLock {
@@ -65,6 +86,7 @@ struct TableLocks::HeldLock {
   io::Timer change_timer;
   locking::ClusterLock lock;
   ResourceSet permitted_resources;
+  std::vector<LockedAlias> aliases;
   size_t state_hash = 0;             // See HashProtectedState().
   uint64_t checked_map_version = 0;  // It has `state_hash`.
 };
@@ -98,7 +120,8 @@ Status TableLocks::Acquire(Kind kind, const ResourceSet& resources) {
   }
 }
 
-void TableLocks::set_permitted_resources(ResourceSet resources) {
+void TableLocks::set_permitted_resources(ResourceSet resources, std::vector<LockedAlias> aliases) {
+  GetLock(Kind::kTables)->aliases = std::move(aliases);
   GetLock(Kind::kTables)->permitted_resources = std::move(resources);
 }
 
@@ -221,7 +244,7 @@ Status TableLocks::AdmitClusterWide(std::span<const planner::TableUse> uses, Res
   while (true) {
     const MetadataPointer metadata = thread.GetMetadata();
     // The name covers a table that this aggregator does not know yet.
-    for (const auto& [database, name, operation] : uses) {
+    for (const auto& [database, name, operation, aliases] : uses) {
       accesses.Add(FindResource(*metadata->catalog, database, name), GetAccessMode(operation));
       accesses.Add(locking::MakeNameResource(database, name), GetAccessMode(operation));
     }
@@ -283,14 +306,15 @@ Status TableLocks::CheckOwnLocks(std::span<const planner::TableUse> uses,
                                  const ResourceSet& accesses) {
   if (Holds(Kind::kTables)) {
     const ResourceSet& permitted = GetLock(Kind::kTables)->permitted_resources;
-    for (const auto& [database, name, operation] : uses) {
-      const std::optional<Mode> mode =
-          permitted.FindMode(FindResource(*session_->metadata().catalog, database, name));
-      if (!mode) {
-        return MakeError(errors::kTableNotLocked, "Table '{}' was not locked with LOCK TABLES",
-                         name);
+    for (const auto& [database, name, operation, aliases] : uses) {
+      const locking::Resource resource =
+          FindResource(*session_->metadata().catalog, database, name);
+      TL_RETURN_IF_ERROR(CheckLockMode(permitted.FindMode(resource), operation, name));
+      for (const std::string& alias : aliases) {
+        TL_RETURN_IF_ERROR(
+            CheckLockMode(FindAliasMode(GetLock(Kind::kTables)->aliases, resource, name, alias),
+                          operation, alias));
       }
-      if (*mode < GetAccessMode(operation)) return MakeReadLockError(name);
     }
   }
   if (!Holds(Kind::kGlobal) || !accesses.HasWrites()) return OkStatus();

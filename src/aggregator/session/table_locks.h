@@ -5,7 +5,9 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -22,6 +24,16 @@ namespace twinleaf::aggregator {
 
 class ExpirationPause;
 class Session;
+
+// A name under which the holder of LOCK TABLES can use a table or a view.
+struct LockedAlias {
+  bool operator==(const LockedAlias&) const = default;
+
+  locking::Resource resource = {};
+  locking::Mode mode = locking::Mode::kRead;
+  // Empty for the table's own name, which follows a renaming. Unset for any alias.
+  std::optional<std::string> alias;
+};
 
 // One session's side of table locks: those that it holds, and the admission of its statements past
 // those of others. Functions that return a Status can wait, for at most lock_wait_timeout, so they
@@ -46,8 +58,9 @@ class TableLocks {
   // Acquires the lock of `kind`, which the session does not hold. No conflicting statement,
   // transaction or schema job then runs, and the statement has the newest catalog.
   Status Acquire(Kind kind, const locking::ResourceSet& resources);
-  // While it holds the kTables lock, the session can name only `resources`, in their modes.
-  void set_permitted_resources(locking::ResourceSet resources);
+  // While it holds the kTables lock, the session can name only `resources`, in their modes. Its
+  // queries and writes must also use `aliases`.
+  void set_permitted_resources(locking::ResourceSet resources, std::vector<LockedAlias> aliases);
   // Asks the cluster whether the lock of `kind` has held so far, and warns of the nodes that
   // cannot confirm that. Does nothing without that lock.
   Status Confirm(Kind kind);

@@ -27,8 +27,9 @@ struct LockScope {
   bool operator==(const LockScope&) const = default;
 
   void AddObject(const catalog::Catalog& catalog, std::string_view database, std::string_view name,
-                 Mode mode) {
+                 Mode mode, std::optional<std::string> alias = std::nullopt) {
     permitted.Add(FindResource(catalog, database, name), mode);
+    aliases.push_back({FindResource(catalog, database, name), mode, std::move(alias)});
     locked.Add(locking::MakeNameResource(database, name), mode);
     locked.Add(locking::MakeNameResource(database, ""), Mode::kRead);
     const catalog::TablePointer table = catalog.FindTable(database, name);
@@ -40,6 +41,7 @@ struct LockScope {
   }
 
   ResourceSet permitted;  // What the holder's statements can name.
+  std::vector<LockedAlias> aliases;
   ResourceSet locked;
 };
 
@@ -81,7 +83,7 @@ StatusOr<LockScope> ResolveScope(const std::vector<Lock>& locks, bool allows_vie
     TL_RETURN_IF_ERROR(CheckPrivileges(
         session.account(), privilege::kLockTables | privilege::kSelect, database, name));
     if (catalog.FindTable(database, name) != nullptr) {
-      scope.AddObject(catalog, database, name, mode);
+      scope.AddObject(catalog, database, name, mode, lock.alias == name ? "" : lock.alias);
     } else if (catalog.FindView(database, name) == nullptr) {
       return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", database, name);
     } else if (!allows_views) {
@@ -110,7 +112,7 @@ Status LockTables(const std::vector<Lock>& locks, bool allows_views, Session& se
     TL_RETURN_IF_ERROR(table_locks.Acquire(Kind::kTables, scope.locked));
     // The lock may have waited for a change of these names, or of their foreign keys.
     if (ResolveScope(locks, allows_views, session).value_or(LockScope()) == scope) {
-      table_locks.set_permitted_resources(std::move(scope.permitted));
+      table_locks.set_permitted_resources(std::move(scope.permitted), std::move(scope.aliases));
       return OkStatus();
     }
     table_locks.Release(Kind::kTables);

@@ -98,7 +98,7 @@ Status LockAlteredTable(const sql::AlterTable& command, Session& session) {
 // migrations rely on that to direct the blocked writes to the new table.
 Status LockRenamedTables(const AccessCollector& collector, Session& session) {
   locking::ResourceSet resources = collector.accesses;
-  for (const auto& [database, name, operation] : collector.uses) {
+  for (const auto& [database, name, operation, aliases] : collector.uses) {
     resources.Add(FindResource(*session.metadata().catalog, database, name), Mode::kWrite);
     resources.Add(locking::MakeNameResource(database, name), Mode::kWrite);
   }

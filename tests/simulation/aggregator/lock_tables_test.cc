@@ -1,5 +1,4 @@
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/simulation/aggregator/server_fixture.h"
 
@@ -230,11 +229,13 @@ TEST_F(LockTablesTest, AWaitingWriteLockBlocksLaterReadLocks) {
   EXPECT_EQ(other_->ReadAnswer(), "OK");
 }
 
-// An expected failure: journal/bugs/open/lock-aliases-not-enforced.md.
 TEST_F(LockTablesTest, RefusesAnAliasThatWasNotLocked) {
   ExecuteAll(*client_, {"LOCK TABLES items READ"});
-  const std::string answer = Query("SELECT 'accepted' FROM items AS other_name");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsError(1100)), "accepted");
+  EXPECT_THAT(Query("SELECT 1 FROM items AS other_name"), IsError(1100));
+  ExecuteAll(*client_, {"LOCK TABLES items AS a READ, items AS b WRITE",
+                        "DO (SELECT COUNT(*) FROM items a, items B)", "DELETE FROM items AS b WHERE FALSE"});
+  EXPECT_THAT(Query("SELECT 1 FROM items"), IsError(1100));
+  EXPECT_THAT(Query("DELETE FROM items AS a"), IsError(1099));
 }
 
 TEST_F(LockTablesTest, NeedsThePrivilegesOfMysql) {
