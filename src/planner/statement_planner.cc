@@ -89,10 +89,10 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
   }
   if (bound->limit) bound->limit->counts_skipped_rows = bound->limit->offset != nullptr;
   // AddFoundRowCount() evaluates the query again, which would repeat @n := @n + 1 or GET_LOCK().
-  // With OF, it would also count the snapshot's rows instead of the locked ones.
+  // With OF or SKIP LOCKED, it would also count the snapshot's rows instead of the locked ones.
   const bool is_evaluated_once = logical_.assigns_variables || binder_.state().changes_user_locks ||
-                                 (!query.locking.tables.empty() &&
-                                  query.locking.wait != sql::LockingClause::Wait::kSkipLocked);
+                                 !query.locking.tables.empty() ||
+                                 query.locking.wait == sql::LockingClause::Wait::kSkipLocked;
   if (counts_found_rows && is_evaluated_once && bound->limit) {
     bound->limit->reads_all_rows = true;
     bound->limit.swap(bound->counting_limit);

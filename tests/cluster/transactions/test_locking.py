@@ -642,6 +642,17 @@ def test_search_of_a_unique_prefix_blocks_only_equal_texts(sessions):
     assert get_error_number(sessions[1], "SET innodb_lock_wait_timeout = 1", insertion) == 1205
 
 
+def test_found_rows_omit_the_skipped_rows(sessions):
+    holder, reader = sessions[:2]
+    query(holder, "CREATE TABLE job (id INT PRIMARY KEY)")
+    query(holder, "INSERT INTO job VALUES (1), (2), (3), (4), (5)")
+    query(holder, "BEGIN")
+    query(holder, "SELECT id FROM job WHERE id IN (1, 4) FOR UPDATE")
+    search = "SELECT SQL_CALC_FOUND_ROWS id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+    assert query(reader, search) == [(2,)]
+    assert query(reader, "SELECT FOUND_ROWS()") == [(3,)]
+
+
 @pytest.mark.parametrize(
     "assignments",
     [
