@@ -1,12 +1,12 @@
 """A dump keeps its distribution in Twinleaf, and also loads into MySQL."""
 
 import random
+from pathlib import Path
 
 import pymysql
 import pytest
 
 from tests.cluster.harness import HOST, REPOSITORY_DIRECTORY, query, run_program
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 DEFINITIONS = {
     "r": "CREATE REFERENCE TABLE r (id INT PRIMARY KEY)",
@@ -115,6 +115,8 @@ def test_mysql_accepts_the_expressions_of_a_dump(cluster, connection, database, 
         " label CHAR(9) DEFAULT (TRIM(TRAILING 'x' FROM 'axx')),"
         " KEY ((TRIM(TRAILING '0' FROM code))), CHECK (code MEMBER OF (tags)),"
         " CHECK (code REGEXP '^[0-9]+$'))",
+        "CREATE TABLE u (a INT, CONSTRAINT positive CHECK (a > 0))",
+        "CREATE TABLE copy LIKE u",
         """INSERT INTO t (code, tags) VALUES ('010', '["010"]')""",
         f"CREATE VIEW v AS SELECT *, 'a ', '' FROM (SELECT {long_item}, short, label,"
         " TRIM(LEADING '0' FROM code) FROM t) d",
@@ -138,26 +140,16 @@ def test_mysql_accepts_the_expressions_of_a_dump(cluster, connection, database, 
             query(target, definition)
 
 
-@known_bug("journal/bugs/open/dump-refused-by-mysql.md")
-@pytest.mark.parametrize(
-    ("statements", "error_number"),
-    [
-        (
-            ["CREATE TABLE t (a INT, CONSTRAINT positive CHECK (a > 0))", "CREATE TABLE u LIKE t"],
-            3822,
-        ),
-    ],
-    ids=["copied-check"],
-)
-def test_mysql_accepts_the_definitions_of_a_dump(
-    cluster, connection, database, mysql_port, statements, error_number
-):
-    for statement in statements:
-        query(connection, statement)
-    options = ["--no-defaults", f"-h{HOST}", "-uroot"]
-    dump = run_program("mysqldump", *options, f"-P{cluster.mysql_ports[0]}", "-B", database)
-    try:
-        run_program("mysql", *options, f"-P{mysql_port}", input=dump)
-    except RuntimeError as error:
-        assert_known_bug_fixed(f"ERROR {error_number} " not in str(error), str(error))
-        raise
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_dump_of_an_earlier_release_loads(cluster, connection, database, release):
+    dump = (Path(__file__).parent / "dumps" / f"{release}.sql").read_text()
+    options = ["--no-defaults", f"-h{HOST}", "-uroot", f"-P{cluster.mysql_ports[0]}"]
+    run_program("mysql", *options, database, input=dump)
+    report = query(connection, "SELECT * FROM report ORDER BY number")
+    assert report == [("süd", "10", 6.5), ("süd", "7", 0)]
+    query(connection, "DELETE FROM customers WHERE id = 2")
+    assert query(connection, "SELECT id FROM orders") == [(1,)]
+    if release == "0.4.0":
+        assert query(connection, "SELECT total FROM totals WHERE order_id = 1") == [(6.5,)]
+        search = "SELECT id FROM parts JOIN usages USING (code) WHERE MATCH (body) AGAINST ('oak')"
+        assert query(connection, search) == [(1,)]

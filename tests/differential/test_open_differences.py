@@ -26,11 +26,6 @@ CASES = [
         "SELECT day FROM t",
     ),
     make_case(
-        "generated-from-unixtime",
-        known_bug("journal/bugs/open/valid-expressions-refused-in-definitions.md"),
-        "CREATE TABLE t (seconds INT, created DATETIME AS (FROM_UNIXTIME(seconds)))",
-    ),
-    make_case(
         "ssl-version",
         known_bug("journal/bugs/open/ssl-version-is-missing.md"),
         "SHOW STATUS LIKE 'Ssl_version'",
@@ -74,15 +69,3 @@ def test_reset_of_a_connection_keeps_the_active_roles(ports):
             roles += query(connection, "SELECT CURRENT_ROLE()")[0]
     assert roles[0] == "NONE"
     assert_known_bug_fixed(roles[1] == "NONE", f"the active role is {roles[1]}")
-
-
-@known_bug("journal/bugs/open/error-messages-have-raw-bytes.md")
-def test_incorrect_binary_value_is_escaped_in_the_message(ports):
-    messages = []
-    for port in ports:
-        with connect(port) as connection:
-            outcome = execute(connection, "SELECT UUID_TO_BIN(0x610062)")
-            assert outcome.error
-            messages.append(outcome.message)
-    assert "\0" not in messages[0]
-    assert_known_bug_fixed("\0" not in messages[1], f"the message is {messages[1]!r}")

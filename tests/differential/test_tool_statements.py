@@ -243,6 +243,7 @@ def test_messages_escape_binary_values(mysql_port, cluster):
             query(connection, "CREATE TABLE t (a BINARY(4) UNIQUE, b BLOB, UNIQUE (b(9)))")
             query(connection, "INSERT INTO t VALUES (0x61ff, 0x00610ac3a9)")
             statements = ["INSERT INTO t (a) VALUES (0x61ff)", "INSERT INTO t (b) SELECT b FROM t"]
+            statements.append("SELECT UUID_TO_BIN(0x61ff00)")
             messages = [execute(connection, statement).message for statement in statements]
             query(connection, "SELECT CAST(0x61ff00 AS DATE)")
             return [*messages, query(connection, "SHOW WARNINGS")]

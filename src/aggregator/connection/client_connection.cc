@@ -17,6 +17,7 @@
 #include "sql/lexer.h"
 #include "sql/text_conversion.h"
 #include "types/latin1.h"
+#include "types/message_text.h"
 #include "types/utf8.h"
 
 namespace twinleaf::aggregator {
@@ -533,8 +534,9 @@ std::string ClientConnection::DecodeName(std::string_view name) const {
 }
 
 Status ClientConnection::EncodeError(const Status& error) const {
-  if (!IsLatin1(session_->settings().result_collation)) return error;
-  return MakeErrorFromText(GetErrorCode(error), EncodeLatin1(GetMessage(error)));
+  const std::string message = EscapeMessage(GetMessage(error));
+  const bool is_latin1 = IsLatin1(session_->settings().result_collation);
+  return MakeErrorFromText(GetErrorCode(error), is_latin1 ? EncodeLatin1(message) : message);
 }
 
 Status ClientConnection::PrepareStatement(std::string_view text) {

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/table_editor.h"
+#include "expression/settings_dependence.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 
@@ -46,7 +47,7 @@ StatusOr<expression::ExpressionPtr> BindGeneration(const Column& column, const T
   if (HasSubquery(node)) return make_error(errors::kDisallowedGenerationExpression);
   TL_ASSIGN_OR_RETURN(expression::ExpressionPtr value,
                       BindStoredExpression(*column.default_expression, table));
-  if (value->HasAny(~unsigned{expression::kUsesColumns}))
+  if (!expression::IsAllowedInDefinition(*value))
     return make_error(errors::kDisallowedGenerationFunction);
   return value;
 }

@@ -41,9 +41,12 @@ const Grammar kGrammar = {
      "{date} {relation} {date_operand}|{date} BETWEEN {date_operand} AND {date_operand}|"
      "dt BETWEEN {dt} AND '2026-01-03'|{date} LIKE {pattern}|{number} IS NULL|{date} IS NULL|"
      "LOWER(s) {relation} {s}|LOWER(s) {relation} {n}|LOWER(s) LIKE {pattern}|"
-     "members = {members}|e {relation} {e}|token = {n}"},
+     "LEFT(s, 2) {relation} {s}|members = {members}|e {relation} {e}|token = {n}"},
     {"pattern", "'a%'|'%e'|'abc'|'%.50'|'3.00'|'%:00'|'2%'"},
     {"where", "{test}|{test}|{test} AND {test}|{test} OR {test}"},
+    {"column", "u|u|e|members|dt|ts"},
+    {"direction", "ASC|DESC"},
+    {"offset", "0|9|30"},
     {"key", "DATE(ts)|DATE(iso)|DATE(dt)|members|e"},
     {"aggregate", "COUNT(*)|MIN(u)|MAX(u)|SUM(ts)"},
     {"query",
@@ -51,6 +54,8 @@ const Grammar kGrammar = {
      "SELECT id FROM $table WHERE {where} FOR UPDATE|"
      "SELECT id FROM $table WHERE {where} ORDER BY {number}, id LIMIT 3|"
      "SELECT id FROM $table ORDER BY {date} DESC, id LIMIT 5|"
+     "SELECT {column} FROM $table WHERE {test} ORDER BY 1 {direction} LIMIT 3|"
+     "SELECT {column} FROM $table ORDER BY 1 {direction} LIMIT {offset}, 4|"
      "SELECT {key}, {aggregate} FROM $table GROUP BY 1|"
      "SELECT {aggregate} FROM $table WHERE {test}"},
 };
@@ -81,7 +86,8 @@ TEST_F(PlanIndependenceTest, IndexesAndViewsChangeNoResult) {
           "gross DECIMAL(12, 4) AS (d * 2), due DATETIME(6) AS (dt + INTERVAL 1 DAY), "
           "PRIMARY KEY (id, members), UNIQUE KEY (token), KEY (u), KEY (e), KEY (twice), "
           "KEY (folded), KEY (gross), KEY (due), KEY ((n + 1)), KEY ((f * 2)), KEY ((DATE(dt))), "
-          "KEY ((DATE(ts))), KEY ((DATE(iso))), FOREIGN KEY (id) REFERENCES items (id))");
+          "KEY ((DATE(ts))), KEY ((DATE(iso))), KEY ((LEFT(s, 2))), FOREIGN KEY (id) REFERENCES "
+          "items (id))");
   int view_count = 0;
   for (const char* keys : {"DATE(ts)", "DATE(iso)", "DATE(dt), dt", "members, e"}) {
     execute(fmt::format(
