@@ -120,7 +120,6 @@ describes the code at the time of writing, so its names and figures can be out o
 
 - [Some checks of accounts differ from MySQL's (open)](bugs/open/account-checks-differ-from-mysql.md)
 - [An added default that reads a column gives a replica other values (open)](bugs/open/added-default-differs-on-replica.md)
-- [ALTER TABLE with RENAME TO can fail after its other clauses took effect (open)](bugs/open/alter-with-rename-is-not-atomic.md)
 - [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
 - [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
 - [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
@@ -131,8 +130,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [With the binary log on, a commit reads old rows on a leaf's event loop (open)](bugs/open/commit-reads-disk-on-loop.md)
 - [One damaged block ends the binary log (open)](bugs/open/damaged-block-ends-binary-log.md)
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
-- [MySQL refuses some definitions of a dump (open)](bugs/open/dump-refused-by-mysql.md)
-- [Error messages contain raw bytes (open)](bugs/open/error-messages-have-raw-bytes.md)
 - [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
 - [A failing disk gives a spilled transaction an error that is not retryable (open)](bugs/open/failed-disk-error-is-not-retryable.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
@@ -143,7 +140,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
 - [The generated ids of LOAD DATA need not be consecutive (open)](bugs/open/load-ids-not-consecutive.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
-- [Aliases under LOCK TABLES are not enforced (open)](bugs/open/lock-aliases-not-enforced.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A long full-text search can exceed the memory budget (open)](bugs/open/long-fulltext-search-memory.md)
 - [A large or slow load ends the binary log (open)](bugs/open/long-load-ends-binary-log.md)
@@ -175,7 +171,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
 - [UPDATE ... SET g = DEFAULT does not compute a generated column again (open)](bugs/open/update-to-default-keeps-generated-value.md)
-- [Definitions refuse some expressions that MySQL accepts (open)](bugs/open/valid-expressions-refused-in-definitions.md)
 - [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
 
 ## Fixed bugs: archive
@@ -215,6 +210,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A driver's own statement could consume the error of a rolled-back transaction](bugs/fixed/clients/driver-statement-consumes-rollback-error.md)
 - [IPv4 clients of an IPv6 socket got the wrong account](bugs/fixed/clients/dual-stack-hosts.md)
 - [mysqldump --all-databases wrote an empty dump](bugs/fixed/clients/dump-of-all-databases-was-empty.md)
+- [MySQL refused some definitions of a dump](bugs/fixed/clients/dump-refused-by-mysql.md)
+- [Error messages contained raw bytes](bugs/fixed/clients/error-messages-have-raw-bytes.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
 - [SET GLOBAL stored the bits of a double](bugs/fixed/clients/global-double-variable.md)
 - [SQLAlchemy and Alembic did not see GLOBAL indexes](bugs/fixed/clients/global-index-is-not-reflected.md)
@@ -491,6 +488,7 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: schema
 
 - [ALTER TABLE could break a foreign key, a CHECK or a default](bugs/fixed/schema/alter-breaks-constraints.md)
+- [ALTER TABLE with RENAME TO could fail after its other clauses took effect](bugs/fixed/schema/alter-with-rename-is-not-atomic.md)
 - [ALTER TABLE stored other values than MySQL](bugs/fixed/schema/altered-values.md)
 - [Adding AUTO_INCREMENT to a column that contains 0 was refused](bugs/fixed/schema/auto-increment-over-zero.md)
 - [Lowering AUTO_INCREMENT blocked all writes to the table](bugs/fixed/schema/auto-increment-reset-blocks-writes.md)
@@ -543,6 +541,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
 - [Wrong generated values of release 0.4.0 survived the upgrade](bugs/fixed/schema/upgrade-keeps-wrong-generated-values.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
+- [Definitions refused some expressions that MySQL accepts](bugs/fixed/schema/valid-expressions-refused-in-definitions.md)
 - [ADD COLUMN changed the rows of existing views](bugs/fixed/schema/view-rebinding.md)
 
 ## Fixed bugs: sql
@@ -580,6 +579,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [FOR UPDATE needed only SELECT in DO, SET and views](bugs/fixed/sql/for-update-needed-only-select.md)
 - [The foreign keys of a parent applied in another order than in MySQL](bugs/fixed/sql/foreign-key-action-order.md)
 - [A SET column found no parent, and a cascade changed unrelated columns](bugs/fixed/sql/foreign-key-values.md)
+- [SQL_CALC_FOUND_ROWS counted the rows that SKIP LOCKED skips](bugs/fixed/sql/found-rows-counted-skipped-rows.md)
 - [SQL_CALC_FOUND_ROWS was refused with user-level locks](bugs/fixed/sql/found-rows-side-effects.md)
 - [A RANGE frame beyond the last date had only its peers](bugs/fixed/sql/frame-beyond-last-date.md)
 - [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
@@ -734,6 +734,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A large write could commit after its user-level lock was lost](bugs/fixed/transactions/large-write-loses-fencing-token.md)
 - [Under clock skew, REPEATABLE READ saw later writes](bugs/fixed/transactions/lazy-snapshot-with-clock-skew.md)
 - [A large load committed under read_only](bugs/fixed/transactions/load-after-read-only.md)
+- [Aliases under LOCK TABLES were not enforced](bugs/fixed/transactions/lock-aliases-not-enforced.md)
 - [The next holder of a lock missed the previous holder's commit](bugs/fixed/transactions/lock-released-before-commit-visible.md)
 - [COMMIT ended the snapshot of LOCK TABLES](bugs/fixed/transactions/lock-tables-snapshot.md)
 - [FOR UPDATE OF did not find a view](bugs/fixed/transactions/locking-clause-of-view.md)
