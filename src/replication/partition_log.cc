@@ -48,7 +48,8 @@ Status PartitionLog::Replay(const storage::LogRecord& record, storage::FrameNumb
 }
 
 void PartitionLog::CompareTailWithRows() {
-  for (Lsn lsn = last_.lsn; lsn > committed_.lsn && max_reflected_lsn_ == 0; --lsn) {
+  const Lsn end_lsn = std::min(last_.lsn, store_->GetMaxReflectedLsn(id_).value_or(kNoLsn));
+  for (Lsn lsn = end_lsn; lsn > committed_.lsn && max_reflected_lsn_ == 0; --lsn) {
     storage::VisitMutations(GetRecord(lsn).batch, [&](const storage::Mutation& mutation) {
       if (max_reflected_lsn_ == 0 && MayBeReflected(mutation, id_, *store_)) {
         max_reflected_lsn_ = lsn;

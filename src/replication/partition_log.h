@@ -37,7 +37,8 @@ class PartitionLog {
   // Adds a record that recovery has read from `frame`.
   Status Replay(const storage::LogRecord& record, storage::FrameNumber frame);
 
-  // Call it after the last Replay(). It reads the rows that the tail writes, and blocks.
+  // Call it after the last Replay(). It reads the rows of those records of the tail that the store
+  // may have applied, and blocks.
   void CompareTailWithRows();
   // The rows have no effect of a later record of the tail. A crash can leave such effects, because
   // the store saves rows before the log shows that their record is committed.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/cluster_version.h"
 #include "replication/open_replicated_log.h"
 #include "replication/restart/copy_archive.h"
 #include "replication/timing.h"
@@ -67,9 +68,8 @@ ShardReplicator::ShardReplicator(const io::Environment& environment, rpc::Transp
       tick_timer_(environment.loop) {}
 
 Status ShardReplicator::Open(const std::string& directory) {
-  for (const auto& [id, position] : context_.store->GetAppliedPositions()) {
-    GetOrCreateCopy(id, position);
-  }
+  const std::map<PartitionId, LogPosition> stored_positions = context_.store->GetAppliedPositions();
+  for (const auto& [id, position] : stored_positions) GetOrCreateCopy(id, position);
   const Options& options = context_.options;
   const storage::LogOptions log_options{
       .max_segment_size = options.max_segment_size,
@@ -84,7 +84,7 @@ Status ShardReplicator::Open(const std::string& directory) {
   const topology::ClusterState& saved_state = context_.control->GetMap()->state();
   context_.disk_at_boot = {saved_state.version(), !saved_state.term_starts().empty()};
   for (auto& [id, copy] : copies_) {
-    copy.state.log.CompareTailWithRows();
+    if (stored_positions.contains(id)) copy.state.log.CompareTailWithRows();
     context_.disk_at_boot.last_epochs[id] = copy.state.log.last().epoch;
   }
   context_.archive_directory = std::filesystem::path(directory).replace_filename("diverged");
@@ -334,6 +334,7 @@ void ShardReplicator::HandleTick() {
   last_request_.clear();
   Advance();
   ForgetRepairedLoss();
+  EnableReflectedLsns();
   ApplyRetentionPolicy();
   if (!checkpoint_ && IsCheckpointDue()) StartCheckpoint();
 }
@@ -481,6 +482,16 @@ void ShardReplicator::ForgetRepairedLoss() {
     if (id < map.partition_count() && context_.HasLostRecords(id)) return;
   }
   log_writer_->ForgetLoss();
+}
+
+// After a rollback, release 0.4.0 would apply records without maintaining those LSNs.
+void ShardReplicator::EnableReflectedLsns() {
+  if (transport_->GetClusterVersion() < cluster_version::kSafetyFixes) return;
+  for (const auto& [id, copy] : copies_) {
+    const PartitionLog& log = copy.state.log;
+    if (log.max_reflected_lsn() > log.committed().lsn) return;
+  }
+  context_.store->EnableReflectedLsns();
 }
 
 // A checkpoint copies all metadata several times, and that includes the parts of large commits. So

@@ -98,6 +98,7 @@ class ShardReplicator final : public ReplicatedLog {
   void DeleteCopy(LocalCopy& copy);
   void SubmitChanges(topology::PartitionChanges request);
   void ForgetRepairedLoss();
+  void EnableReflectedLsns();
 
   bool IsCheckpointDue() const;
   void StartCheckpoint();

@@ -31,6 +31,12 @@ void ApplyToMetadata(const Mutation& mutation, Metadata& metadata) {
   }
 }
 
+std::string EncodeLsn(Lsn lsn) {
+  std::string bytes;
+  ByteWriter(&bytes).WriteVarint(lsn);
+  return bytes;
+}
+
 }  // namespace
 
 std::string CheckpointingRowStore::EncodeState(const Metadata& metadata, LogPosition position) {
@@ -57,7 +63,33 @@ StatusOr<LogPosition> CheckpointingRowStore::DecodeState(PartitionId partition,
 Status CheckpointingRowStore::RestoreState(PartitionId partition, std::string_view state) {
   PartitionState& restored = partitions_[partition];
   TL_ASSIGN_OR_RETURN(restored.position, DecodeState(partition, state, &restored.metadata));
+  std::string value;
+  TL_ASSIGN_OR_RETURN(const bool exists,
+                      Get(partition, kReflectedLsnKey, ReadMode::kBlocking, &value));
+  if (exists) restored.max_reflected_lsn = ByteReader(value).ReadVarint();
   return OkStatus();
+}
+
+std::optional<Lsn> CheckpointingRowStore::GetMaxReflectedLsn(PartitionId partition) const {
+  const auto entry = partitions_.find(partition);
+  return entry != partitions_.end() ? entry->second.max_reflected_lsn : std::nullopt;
+}
+
+std::string CheckpointingRowStore::MakeSnapshotPrefix() const {
+  std::string batch;
+  if (are_reflected_lsns_enabled_) {
+    AppendMutation({Mutation::Kind::kPut, kReflectedLsnKey, EncodeLsn(0)}, &batch);
+  }
+  return batch;
+}
+
+void CheckpointingRowStore::StageReflectedLsn(PartitionId partition, Lsn lsn,
+                                              PartitionState& state) {
+  if (state.max_reflected_lsn ? *state.max_reflected_lsn >= lsn : !are_reflected_lsns_enabled_) {
+    return;
+  }
+  state.max_reflected_lsn = lsn;
+  StageMutation(partition, {Mutation::Kind::kPut, kReflectedLsnKey, EncodeLsn(lsn)});
 }
 
 std::map<PartitionId, LogPosition> CheckpointingRowStore::GetAppliedPositions() const {
@@ -75,6 +107,7 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
     StageMutation(partition, {Mutation::Kind::kPut, kStateKey, EncodeState({}, {})});
   }
   PartitionState& state = entry->second;
+  if (!state.max_reflected_lsn) StageReflectedLsn(partition, position.lsn, state);
   Status status;
   bool has_ingested = false;
   bool lacks_source = false;
@@ -84,9 +117,11 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
       const auto source = state.metadata.find(mutation.key);
       lacks_source |= source == state.metadata.end();
       if (lacks_source) return;
+      StageReflectedLsn(partition, position.lsn, state);
       StageMutation(partition, {Mutation::Kind::kPut, mutation.value, source->second});
     }
     if (IsMetadataKey(mutation.key)) return ApplyToMetadata(mutation, state.metadata);
+    StageReflectedLsn(partition, position.lsn, state);
     if (mutation.kind != Mutation::Kind::kIngest) return StageMutation(partition, mutation);
     status = RequireIngestion(partition, mutation, state);
     has_ingested = status.ok();

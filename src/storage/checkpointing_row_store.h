@@ -18,6 +18,8 @@ namespace twinleaf::storage {
 class CheckpointingRowStore : public RowStore {
  public:
   static constexpr std::string_view kStateKey{"\0", 1};
+  // Has GetMaxReflectedLsn() as a varint, and is written before the rows of that record.
+  static constexpr std::string_view kReflectedLsnKey{"\0\0", 2};
   // The lowest key that is not a metadata key.
   static constexpr std::string_view kFirstRowKey = "\1";
 
@@ -26,6 +28,9 @@ class CheckpointingRowStore : public RowStore {
                                            Metadata* metadata);
 
   std::map<PartitionId, LogPosition> GetAppliedPositions() const final;
+  std::optional<Lsn> GetMaxReflectedLsn(PartitionId partition) const final;
+  void EnableReflectedLsns() final { are_reflected_lsns_enabled_ = true; }
+  std::string MakeSnapshotPrefix() const final;
   Status Apply(PartitionId partition, LogPosition position, std::string_view batch) final;
   void SetIngestionListener(std::function<void()> listener) final;
   bool HasPendingIngestion(PartitionId partition) const final;
@@ -37,7 +42,8 @@ class CheckpointingRowStore : public RowStore {
   void InstallPartition(PartitionId partition, Metadata metadata, LogPosition position) override;
 
  protected:
-  // Adopts the value of a partition's kStateKey row when the store opens.
+  // Adopts the value of a partition's kStateKey row when the store opens. Its rows must be
+  // readable.
   Status RestoreState(PartitionId partition, std::string_view state);
 
   // Adds `mutation` to the next atomic write. An empty range end means the end of the partition.
@@ -63,15 +69,18 @@ class CheckpointingRowStore : public RowStore {
     LogPosition position;
     Metadata metadata;
     bool has_changed = false;
+    std::optional<Lsn> max_reflected_lsn;  // The value of kReflectedLsnKey.
     // Of the ingestion that the next record waits for: null, errors::kIngestionPending, or its
     // failure.
     std::shared_ptr<Status> ingestion_status;
   };
 
+  void StageReflectedLsn(PartitionId partition, Lsn lsn, PartitionState& state);
   // Returns OK if the load that `mutation` names has been ingested.
   Status RequireIngestion(PartitionId partition, const Mutation& mutation, PartitionState& state);
 
   std::function<void()> ingestion_listener_;
+  bool are_reflected_lsns_enabled_ = false;
   absl::node_hash_map<PartitionId, PartitionState> partitions_;
 };
 

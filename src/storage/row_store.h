@@ -92,6 +92,16 @@ class RowStore : public RowReader {
   // Returns the position of the last applied record of each partition in the store.
   virtual std::map<PartitionId, LogPosition> GetAppliedPositions() const = 0;
 
+  // Returns an LSN such that the rows, also after a crash, reflect no record that is later than
+  // both it and the applied position. It is absent unless the store has saved one for the
+  // partition.
+  virtual std::optional<Lsn> GetMaxReflectedLsn(PartitionId partition) const = 0;
+  // Saves that LSN for every partition from its next record on, which needs cluster version 6. No
+  // rows may reflect a record after their applied position. A saved LSN is always maintained.
+  virtual void EnableReflectedLsns() = 0;
+  // Returns the batch that a PartitionLoader gets before rows that reflect no later record.
+  virtual std::string MakeSnapshotPrefix() const = 0;
+
   // Applies a committed record. A partition that is absent starts empty. Returns
   // errors::kIngestionPending for a load that has not reached LoadStage::kIngest; it then starts
   // that stage, and the caller applies the record again when the ingestion listener runs.

@@ -19,7 +19,8 @@ SnapshotReceiver::SnapshotReceiver(ShardContext* context, CopyState* copy, Peer*
       session_(first_section.session),
       needs_archive_(first_section.kind == PartitionMessage::Kind::kArchive),
       completion_handler_(std::move(completion_handler)),
-      loader_(context->store->CreateLoader(copy->log.id())) {}
+      loader_(context->store->CreateLoader(copy->log.id())),
+      prefix_rows_(context->store->MakeSnapshotPrefix()) {}
 
 bool SnapshotReceiver::HandlePartitionMessage(const PartitionMessage& section) {
   if (position_) return false;
@@ -69,7 +70,11 @@ void SnapshotReceiver::RunNextStep() {
 }
 
 void SnapshotReceiver::RunLoaderStep(absl::AnyInvocable<Status()> step, Task next_step) {
-  context_->blocking_tasks->Run(std::move(step), [this, next_step = std::move(next_step)](
+  auto task = [this, step = std::move(step), rows = std::exchange(prefix_rows_, {})]() mutable {
+    if (!rows.empty()) TL_RETURN_IF_ERROR(loader_->AddRows(rows));
+    return step();
+  };
+  context_->blocking_tasks->Run(std::move(task), [this, next_step = std::move(next_step)](
                                                      const Status& status) mutable {
     if (HasErrorCode(status, errors::kNoSpaceForCopy)) {
       spdlog::error("partition {}: the disk has no room for a new copy, so the old one stays: {}",

@@ -47,6 +47,7 @@ class SnapshotReceiver {
   const bool needs_archive_;
   CompletionHandler completion_handler_;
   std::unique_ptr<storage::PartitionLoader> loader_;
+  std::string prefix_rows_;  // The first step of the loader adds them.
   std::deque<std::string> pending_rows_;
   std::string encoded_metadata_;
   storage::Metadata metadata_;

@@ -137,7 +137,10 @@ class MemoryRowStore final : public CheckpointingRowStore {
       const auto partition = reader.ReadFixed<PartitionId>();
       const Mutation row{Mutation::Kind::kPut, reader.ReadString(), reader.ReadString()};
       StageMutation(partition, row);
-      if (row.key == kStateKey) TL_RETURN_IF_ERROR(RestoreState(partition, row.value));
+    }
+    for (const auto& [partition, rows] : reader_.partitions) {
+      const auto state = rows->find(kStateKey);
+      if (state != rows->end()) TL_RETURN_IF_ERROR(RestoreState(partition, state->second));
     }
     return OkStatus();
   }

@@ -29,7 +29,7 @@ TEST(DivergenceTest, RemainsOfADeletedCopyDoNotCatchUpAcrossAnUncomparedRestart)
 
 TEST(DivergenceTest, TailIsReflectedUnlessTheRowsShowOtherValues) {
   using Kind = storage::Mutation::Kind;
-  TestCluster cluster({.partition_count = 1});
+  TestCluster cluster({.partition_count = 1, .active_version = cluster_version::kBaseline});
   storage::RowStore& store = *cluster.GetLeaf(1)->store;
   constexpr PartitionId kPartitionId = 7;
   const auto encode_batch = [](const storage::Mutation& mutation) {
@@ -50,6 +50,13 @@ TEST(DivergenceTest, TailIsReflectedUnlessTheRowsShowOtherValues) {
   EXPECT_FALSE(is_reflected({Kind::kPut, "a", "2"}));
   EXPECT_FALSE(is_reflected({Kind::kPut, "b", "1"}));
   EXPECT_FALSE(is_reflected({Kind::kDelete, "a", ""}));
+
+  store.EnableReflectedLsns();
+  ASSERT_TRUE(store.Apply(kPartitionId, {1, 1}, encode_batch({Kind::kPut, "a", "1"})).ok());
+  EXPECT_FALSE(is_reflected({Kind::kPut, "a", "1"}));
+  EXPECT_FALSE(is_reflected({Kind::kDeleteRange, "a", "c"}));
+  ASSERT_TRUE(store.Apply(kPartitionId, {1, 2}, encode_batch({Kind::kDeleteRange, "a", "c"})).ok());
+  EXPECT_TRUE(is_reflected({Kind::kDeleteRange, "a", "c"}));
 }
 
 }  // namespace

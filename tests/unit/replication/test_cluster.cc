@@ -28,6 +28,7 @@ TestNode::TestNode(TestCluster* cluster, NodeId id, topology::ClusterMapPointer 
       messenger({id, boot_id, 1, GetAddress(id)}),
       transport(messenger.AddShard(0, environment)),
       control(&cluster->master, environment.loop, id, boot_id, std::move(saved_map)) {
+  messenger.SetClusterVersion(cluster->options.active_version);
   TL_CHECK(messenger.Listen(environment).ok());
   for (const topology::Node& node : cluster->master.map()->state().nodes()) {
     messenger.SetNodeAddress(node.id(), GetAddress(node.id()));

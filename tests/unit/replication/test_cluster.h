@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "replication/options.h"
 #include "replication/pair/acknowledgement_tracker.h"
 #include "replication/replicated_log.h"
@@ -95,6 +96,7 @@ struct ClusterOptions {
                       .max_segment_size = 128 << 10,
                       .max_probe_tail_size = 200};
   uint64_t witness_log_limit = kDefaultWitnessLogLimit;
+  ClusterVersion active_version = cluster_version::kSupported.max;
 };
 
 // Leaves with the production log and protocol, an aggregator and a fake master.

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/errors.h"
+#include "storage/write_batch.h"
 #include "tests/unit/replication/test_cluster.h"
 
 // The recovery of a partition whose only in-sync copy is lost, from the records of its witnesses.
@@ -595,8 +596,14 @@ class PairCrashTest : public WitnessLogTest {
   void LoseSoloLeafAfterPairCrash() {
     options_.partition_count = 2;
     StartPair();
+    LoseSoloLeafAfterPairCrash({});
+  }
+
+  // `tail_batch` is one of those records.
+  void LoseSoloLeafAfterPairCrash(std::string_view tail_batch) {
     cluster_->RunFor(6s);
     SetSoloLeafPaused(true);
+    if (!tail_batch.empty()) cluster_->GetLeaf(kStaleLeaf)->log->Append(1, tail_batch);
     cluster_->RunFor(150ms);
     cluster_->master.is_available = false;
     LoseLeaf(kSoloLeaf);
@@ -614,11 +621,30 @@ class PairCrashTest : public WitnessLogTest {
 };
 
 TEST_F(PairCrashTest, CopyWithATailOfItsOwnTakesOver) {
+  // Only the rows then show that the tail has had no effect.
+  options_.active_version = cluster_version::kBaseline;
   LoseSoloLeafAfterPairCrash();
   cluster_->StartLeaf(kStaleLeaf);
   EXPECT_TRUE(cluster_->WaitForWrites(5s));
   cluster_->StartLeaf(kSoloLeaf);
   EXPECT_TRUE(cluster_->Converge());
+}
+
+TEST_F(PairCrashTest, CopyTakesOverAlthoughItsRowsEqualTheResultOfItsTail) {
+  using Kind = storage::Mutation::Kind;
+  options_.partition_count = 2;
+  options_.replication.checkpoint_log_size = 16 << 10;
+  for (const Kind kind : {Kind::kDelete, Kind::kDeleteRange}) {
+    StartPair();
+    std::string batch;
+    storage::AppendMutation({kind, "absent", "absent-end"}, &batch);
+    LoseSoloLeafAfterPairCrash(batch);
+    cluster_->StartLeaf(kStaleLeaf);
+    EXPECT_TRUE(cluster_->WaitForWrites(5s));
+    cluster_->StartLeaf(kSoloLeaf);
+    EXPECT_TRUE(cluster_->Converge());
+    EXPECT_THAT(cluster_->violations, IsEmpty());
+  }
 }
 
 TEST_F(PairCrashTest, ForceReplaysTheWitnessLogInPlaceOfATail) {

@@ -223,6 +223,32 @@ TEST_P(RowStoreTest, RestartsAtTheCheckpoint) {
   EXPECT_EQ(ReadRows(*store, 3), (Rows{{"a", "1"}}));
 }
 
+TEST_P(RowStoreTest, SavesTheLastRecordThatItsRowsReflect) {
+  Apply(1, MakePut("a", "1"));
+  Checkpoint();
+  Reopen();
+  EXPECT_EQ(store->GetMaxReflectedLsn(1), std::nullopt);
+  store->EnableReflectedLsns();
+  Apply(1, MakePut("b", "2"));
+  Apply(1, MakePut(kMetadataKey, "x"));
+  LoadPartition(2, store->MakeSnapshotPrefix() + MakePut("c", "3"), {4, 40});
+  Checkpoint();
+  Apply(1, MakePut("lost", "3"));
+  Reopen();
+  EXPECT_EQ(store->GetMaxReflectedLsn(1), 2);
+  EXPECT_EQ(store->GetMaxReflectedLsn(2), 0);
+  EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}, {"b", "2"}}));
+  EXPECT_EQ(ReadRows(*store, 2, {}, ScanDirection::kBackward), (Rows{{"c", "3"}}));
+
+  // Publishing a copy makes the earlier writes durable without their position.
+  Apply(1, MakePut("a", "1"));
+  LoadPartition(2, MakePut("c", "4"), {4, 50});
+  Reopen();
+  EXPECT_EQ(store->GetAppliedPositions().at(1).lsn, 3);
+  EXPECT_EQ(store->GetMaxReflectedLsn(1), last_lsn);
+  EXPECT_EQ(store->GetMaxReflectedLsn(2), std::nullopt);
+}
+
 TEST_P(RowStoreTest, CheckpointFailsWithAnErrorIfNoFileCanGrow) {
   Apply(3, MakePut("a", "1"));
   rlimit original_limit{};

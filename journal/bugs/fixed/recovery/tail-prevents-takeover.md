@@ -13,6 +13,6 @@ metadata is saved only together with its position. A tail without any possible e
 restart. Storing the applied position with every record would be exact, but costs a write for each record and needs a new format.
 
 **Cost and limit.** A start reads one row for each write in a tail. A tail with a range deletion, an ingestion or a write of the stored value
-still prevents the takeover, as does damage of the log.
+needed a [second fix](tail-with-possible-effect-prevents-takeover.md). Damage of the log still prevents the takeover.
 
 **Tests.** The two tests of `PairCrashTest` failed without the fix. `DivergenceTest.TailIsReflectedUnlessTheRowsShowOtherValues` checks the rule.
