@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <chrono>
 #include <string>
 #include <utility>
@@ -10,6 +11,7 @@
 #include "ddl/names.h"
 #include "sql/formatter.h"
 #include "types/format.h"
+#include "types/json.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::ddl {
@@ -65,7 +67,53 @@ std::string_view GetOutcomeName(ReportedBranch::Outcome outcome, const ReportedC
                                                                : "in_doubt_rolled_back";
 }
 
+bool HasSqlScalar(const JsonDocument& document) {
+  return document.is_structured() ? std::any_of(document.begin(), document.end(), HasSqlScalar)
+                                  : GetJsonSqlType(document) != JsonSqlType::kNone;
+}
+
+// Returns an expression for `document` that keeps the decimals, dates and times which JSON text
+// would turn into floating-point numbers and strings.
+std::string FormatJsonExpression(const JsonDocument& document) {
+  if (!HasSqlScalar(document))
+    return fmt::format("CAST({} AS JSON)", QuoteString(FormatJson(document)));
+  if (document.is_structured()) {
+    std::vector<std::string> arguments;
+    for (const auto& item : document.items()) {
+      if (document.is_object()) arguments.push_back(QuoteString(item.key()));
+      arguments.push_back(FormatJsonExpression(item.value()));
+    }
+    return fmt::format("JSON_{}({})", document.is_object() ? "OBJECT" : "ARRAY",
+                       fmt::join(arguments, ", "));
+  }
+  const std::string text = GetJsonString(document).value_or("");
+  std::string scalar = QuoteString(text);
+  switch (GetJsonSqlType(document)) {
+    case JsonSqlType::kDecimal:
+      scalar = text.find('.') == std::string::npos ? "CAST(" + text + " AS DECIMAL(65))" : text;
+      break;
+    case JsonSqlType::kDate:
+      scalar.insert(0, "DATE ");
+      break;
+    case JsonSqlType::kTime:
+      scalar.insert(0, "TIME ");
+      break;
+    case JsonSqlType::kDateTime:
+    case JsonSqlType::kTimestamp:
+      scalar.insert(0, "TIMESTAMP ");
+      break;
+    default:
+      scalar = QuoteString(FormatJson(document));
+  }
+  return fmt::format("CAST({} AS JSON)", scalar);
+}
+
 std::string FormatEquality(const catalog::Column& column, const Value& value) {
+  if (value.kind() == ValueKind::kJson) {
+    if (const JsonDocument document = GetJsonDocument(value); HasSqlScalar(document)) {
+      return sql::QuoteIdentifier(column.name) + " = " + FormatJsonExpression(document);
+    }
+  }
   return sql::QuoteIdentifier(column.name) + " = " + FormatLiteral(value);
 }
 
@@ -80,6 +128,21 @@ Value FormatRowImage(const Table& table, const std::optional<Row>& row) {
   for (size_t position = 0; position < row->size(); ++position) {
     const catalog::Column& column = table.columns[position];
     if (IsAssignable(column)) assignments.push_back(FormatEquality(column, (*row)[position]));
+  }
+  return Value::String(fmt::to_string(fmt::join(assignments, ", ")));
+}
+
+// Returns assignments that restore the columns in which `row` differs from `previous_row`, and keep
+// ON UPDATE from changing another.
+Value FormatRestoration(const Table& table, const Row& row, const Row& previous_row) {
+  std::vector<std::string> assignments;
+  for (size_t position = 0; position < row.size(); ++position) {
+    const catalog::Column& column = table.columns[position];
+    std::string assignment = FormatEquality(column, previous_row[position]);
+    if (IsAssignable(column) &&
+        (column.on_update_expression || assignment != FormatEquality(column, row[position]))) {
+      assignments.push_back(std::move(assignment));
+    }
   }
   return Value::String(fmt::to_string(fmt::join(assignments, ", ")));
 }
@@ -107,14 +170,16 @@ Value FormatUndoStatement(const ReportedChange& change) {
   if (!change.is_reversible || !write.previous_value) return Value::Null();
   const std::string name =
       sql::QuoteIdentifier(table.database) + '.' + sql::QuoteIdentifier(table.name);
-  const auto format_statement = [&](const char* verb, const Value& assignments,
+  // The changes of cascades have statements of their own, which can run in any order.
+  const std::string hint = change.has_foreign_keys ? " /*+ SET_VAR(foreign_key_checks = 0) */" : "";
+  const auto format_statement = [&](std::string_view verb, const Value& assignments,
                                     std::string_view where_clause) {
     if (assignments.is_null()) return Value::Null();
     return Value::String(
         fmt::format("{} {} SET {}{}", verb, name, assignments.GetString(), where_clause));
   };
   const Value previous_image = FormatRowImage(table, change.previous_row);
-  if (write.is_deletion) return format_statement("INSERT INTO", previous_image, "");
+  if (write.is_deletion) return format_statement("INSERT" + hint + " INTO", previous_image, "");
   if (table.HasHiddenKey() || !change.row) return Value::Null();
   const Row& row = *change.row;
   const execution::IndexCodec codec(table, table.GetPrimaryIndex());
@@ -123,14 +188,16 @@ Value FormatUndoStatement(const ReportedChange& change) {
     conditions.push_back(FormatEquality(table.columns[part.position], row[part.position]));
   }
   const std::string where_clause = fmt::format(" WHERE {}", fmt::join(conditions, " AND "));
-  if (write.previous_value->empty()) return Value::String("DELETE FROM " + name + where_clause);
+  if (write.previous_value->empty()) {
+    return Value::String("DELETE" + hint + " FROM " + name + where_clause);
+  }
   // A schema job's rewrite changes no value, and its reversal would overwrite later changes.
   if (previous_image.is_null() || previous_image == FormatRowImage(table, change.row)) {
     return Value::Null();
   }
   return format_statement(
-      "UPDATE",
-      write.is_increment ? FormatDecrement(table, row, *change.previous_row) : previous_image,
+      "UPDATE" + hint,
+      (write.is_increment ? FormatDecrement : FormatRestoration)(table, row, *change.previous_row),
       where_clause);
 }
 

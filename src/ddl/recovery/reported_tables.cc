@@ -52,6 +52,8 @@ StatusOr<ReportedTables> ReportedTables::Create(const CatalogSnapshot& snapshot,
     if (table->database == kRecoveryDatabase) continue;
     histories[id] = std::make_shared<TableHistory>();
     histories[id]->table = table;
+    histories[id]->has_foreign_keys =
+        !table->foreign_keys.empty() || !snapshot.catalog->GetReferencingKeys(*table).empty();
     tables.indexes_by_key_prefix_[MakeKeyPrefix(table->GetPrimaryIndex().id)] = {histories[id],
                                                                                  table};
   }
@@ -130,7 +132,7 @@ std::vector<ReportedChange> ReportedTables::ListChanges(const ReportedBranch& br
         record_keys, index->definition->GetPrimaryIndex().id, branch.partition, write.key);
     changes.push_back({&write, history.table.get(), index->definition.get(),
                        history.DecodeRow(write.value), history.DecodeRow(write.previous_value),
-                       index->WasPrimaryFor(branch) && !is_move});
+                       index->WasPrimaryFor(branch) && !is_move, history.has_foreign_keys});
   }
   return changes;
 }

@@ -27,6 +27,8 @@ struct ReportedChange {
   std::optional<Row> previous_row;
   // False if the write may be only one side of a row's move, which the repair has completed.
   bool is_reversible = false;
+  // The table is a parent or a child.
+  bool has_foreign_keys = false;
 };
 
 class ReportedTables {
@@ -50,6 +52,7 @@ class ReportedTables {
     std::optional<Row> DecodeRow(const std::optional<std::string>& value);
 
     catalog::TablePointer table;
+    bool has_foreign_keys = false;
     RowUpgrader upgrader;
     // A row with fewer stored columns lacks a value that cannot be computed again.
     size_t min_column_count = 0;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <set>
@@ -137,6 +138,9 @@ class ForcedTransactionTest : public ForcedRecoveryTest {
 
   void ExpectAbortedOrInDoubt() {
     const std::string sum = Query("SELECT SUM(amount) FROM t");
+    // An expected failure:
+    // journal/bugs/fixed/recovery/force-revives-refused-write-after-stale-images.md.
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum, "0") << "a refused write exists", "refused write");
     EXPECT_TRUE(sum == "0" || ListFindings("in_doubt_transactions") == "t")
         << "SUM(amount) is " << sum << ", and no transaction is reported as in doubt";
   }
@@ -223,7 +227,9 @@ TEST_F(ForcedTransactionTest, GapInTheLogsIsReportedWithTheRowsOfTheBranch) {
   EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("of table 'shop.t' was in doubt"));
   EXPECT_EQ(ListFindings("in_doubt_transactions"), "t");
   EXPECT_EQ(ListFindings("log_gap"), "NULL");
-  EXPECT_NE(Query("SELECT SUM(amount) FROM t"), "100");
+  // An expected failure: journal/design/log-retention.md.
+  const std::string sum = Query("SELECT SUM(amount) FROM t");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum, "100") << "a commit is cut", "commit is cut");
   const std::vector<std::string> images = absl::StrSplit(
       Query(
           "SELECT row_image FROM twinleaf_recovery.force_1 WHERE outcome = 'in_doubt_rolled_back'"),
@@ -549,6 +555,46 @@ TEST_F(UndoStatementTest, ChangeOfAReferenceTableIsListedOnce) {
   EXPECT_EQ(Query("SELECT * FROM stock ORDER BY id"), "1,100,7.00;2,100,8.00");
 }
 
+TEST_F(UndoStatementTest, ReversalOfAParentsKeyChangeKeepsItsChildren) {
+  Execute(
+      "CREATE TABLE parents (tenant INT, id INT, PRIMARY KEY (tenant, id), SHARD KEY (tenant))");
+  Execute(
+      "CREATE TABLE children (tenant INT, id INT, parent INT, PRIMARY KEY (tenant, id), "
+      "SHARD KEY (tenant), FOREIGN KEY (tenant, parent) REFERENCES parents (tenant, id) "
+      "ON UPDATE CASCADE ON DELETE CASCADE)");
+  Execute(fmt::format("INSERT INTO parents VALUES ({}, 1)", healthy_id_));
+  Execute(fmt::format("INSERT INTO children VALUES ({0}, 1, 1), ({0}, 2, 1)", healthy_id_));
+  StopFirstLeaf();
+  CommitCutTransaction(fmt::format("UPDATE parents SET id = 2 WHERE tenant = {}", healthy_id_));
+  ForceStaleLeaf();
+  EXPECT_EQ(RunUndoStatements(), 4);
+  EXPECT_EQ(Query("SELECT id FROM parents"), "1");
+  EXPECT_EQ(Query("SELECT id, parent FROM children ORDER BY id"), "1,1;2,1");
+}
+
+TEST_F(UndoStatementTest, JsonDocumentsKeepTheTypesOfTheirScalars) {
+  Execute("CREATE TABLE documents (id INT PRIMARY KEY, note INT, body JSON)");
+  const int other_id = FindId(FindLeafOfOtherPair(), healthy_id_ + 1);
+  for (const int id : {healthy_id_, other_id}) {
+    Execute(fmt::format(
+        "INSERT INTO documents VALUES ({}, 0, JSON_OBJECT('it''s', JSON_ARRAY(1.50, 'a', NULL, "
+        "12345678901234567.89, CAST(7 AS DECIMAL), 2e0, DATE '2020-01-02', TIME '03:04:05', "
+        "TIMESTAMP '2020-01-02 03:04:05'{})))",
+        id, id == healthy_id_ ? ", x'00ff'" : ""));
+  }
+  const std::string query =
+      "SELECT d.*, JSON_TYPE(JSON_EXTRACT(body, CONCAT('$.\"it''s\"[', n - 1, ']'))) "
+      "FROM documents AS d JOIN numbers ON n <= 10 ORDER BY id, n";
+  const std::string rows = Query(query);
+  ASSERT_THAT(rows, HasSubstr("BLOB"));
+  StopFirstLeaf();
+  CommitCutTransaction(fmt::format("UPDATE documents SET note = 1 WHERE id = {}", healthy_id_));
+  CommitCutTransaction(fmt::format("DELETE FROM documents WHERE id = {}", other_id));
+  ForceStaleLeaf();
+  EXPECT_EQ(RunUndoStatements(), 2);
+  EXPECT_EQ(Query(query), rows);
+}
+
 class ReferenceRepairTest : public ForcedTransactionTest {
  protected:
   void SetUp() override { StartWithTable(6); }
@@ -749,6 +795,12 @@ TEST_F(ForcedTransactionTest, TablesWhoseMovesHaveNoRecordsAreReported) {
   ForceImage(image);
   EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("'shop.replaced' whose keys changed between"));
   EXPECT_EQ(ListFindings("moved_rows"), "altered;full_disk;replaced");
+  // Expected failures: journal/bugs/fixed/recovery/force-loses-moved-rows.md.
+  for (const std::string_view name : {"altered", "full_disk", "replaced"}) {
+    const std::string count = Query(fmt::format("SELECT COUNT(DISTINCT tag) FROM {}", name));
+    ASSERT_TRUE(client_->rows().has_value()) << count;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, "100") << "older rows are lost", "rows are lost");
+  }
   EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT tag) FROM t"), "100,100");
 }
 
