@@ -33,3 +33,9 @@ about 8 minutes, and a copy that a migration has created has no earlier log. Sor
 it from backups would delete almost no code. This was not tried.
 
 A gap in the archive renews the base copies but starts no backup, because only the operator can name its databases and location.
+
+## Independent check
+
+A model-run review that had not written this page found that the loss of the last second cannot be repaired: those writes were only on
+the two lost disks. Preventing it would make every commit wait for the archive's storage, and stop all writes during its outages.
+`PairRestoreTest.KeepsTheWritesOfTheLastSecond` shows the loss as an expected failure.

@@ -274,10 +274,12 @@ Three independent model-run tests examined commit 36e4066a, and eight more attac
 
 Those repairs were not attacked again. On commit 93f1f9cf, a rolling upgrade from the 0.4.0 binary with a rollback had no violation.
 
+The simulator settled two leads. `FORCE` did [skip a leaf under removal](../bugs/fixed/recovery/force-skips-leaf-under-removal.md). The
+repair of a reference table does not miss a prepared transaction, because its scan waits like any read
+(`ReferenceRepairTest.WaitsForAWriteThatIsPreparedInItsSource`).
+
 These leads come from reading the code, or were seen once, and have not been reproduced:
 
-- `FORCE` skips a leaf that is down and being removed, instead of refusing, although that leaf may have the only complete copy.
-- The repair of a reference table can miss a prepared transaction that waits for a pair that is down.
 - A new master among nodes of 0.4.0 has no confirmed time, so it does not purge the binary log.
 - `CHECK REPLICAS` once gave no answer for 60 s after a zone was partitioned.
 - On RocksDB, a leaf once had not taken its primaries back 40 s after a kill.

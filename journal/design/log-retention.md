@@ -30,3 +30,8 @@ without a spare moves the partitions to other pairs, and in the simulator the co
 transactions were then reported as cut. The master now keeps surplus copies until the repair ends, and the search for cut
 transactions is part of the repair. A copy built from a snapshot still has no earlier log. Sending the retained records along
 was not built.
+
+**Independent check.** If no log reaches back to a prepared branch's transaction, `FORCE` rolls that branch back, even if the transaction
+had committed. A model-run review that had not written this page found that no rule can be right: an abort leaves no state, and neither
+does a commit whose outcome and log have expired. Only unlimited retention would keep them apart. The report has the branch's rows.
+`GapInTheLogsIsReportedWithTheRowsOfTheBranch` shows the cut commit as an expected failure.

@@ -36,3 +36,11 @@ a round makes its requests in several dependent steps. The loss stayed at 1.0 s,
   passes had no increments at all, because an autocommit `UPDATE` is logged as a row.
 
 No test fails without the second look at the catalog in a recovery point: the simulated schema changes never overtake a snapshot.
+
+## Independent check
+
+While a partition of the source is unavailable, the standby stops for all partitions, and a promotion loses the other writes of that time.
+A model-run review that had not written this page found that this follows from promoting the state of one moment. The unavailable partition
+can have commits that the archive lacks, and later writes of other partitions can depend on them. Those later writes are in the archive,
+so a promotion that reports cut transactions, as `FORCE` does, could keep them. That would be a new feature.
+`StandbyTest.FollowsTheOtherPairsWhileAPairOfTheSourceIsDown` shows the loss as an expected failure.

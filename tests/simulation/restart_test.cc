@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/errors.h"
 #include "tests/simulation/control_plane_fixture.h"
 #include "tests/simulation/harness/availability_probe.h"
@@ -901,6 +903,53 @@ TEST_F(RestartTest, CopiesThatAForcedMasterDoesNotKnowCanBeChosen) {
   cluster_->RunFor(20s);
   EXPECT_EQ(ForceChange(NodeChange::ATTACH, cluster_->GetLeaf(2)), OkStatus());
   ExpectServiceWithin(3s);
+}
+
+// The solo leaf is lost with three of five voters, while all witnesses of the surviving map run.
+class ForcedElectionTest : public RestartTest {
+ protected:
+  // With `writes_in_isolation`, the lost nodes first replace the witnesses and acknowledge a write.
+  // Returns whether the stale partner takes over.
+  bool LoseSoloLeafWithMostVoters(bool writes_in_isolation) {
+    StartPair({.aggregator_count = 5, .leaf_count = 2});
+    while (cluster_->leaves().size() < 5) cluster_->StartNode(cluster_->AddLeaf(/*is_spare=*/true));
+    topology::MapChange change;
+    change.mutable_settings()->set_spare_delay_seconds(3600);
+    EXPECT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
+    cluster_->RunFor(3s);
+    DropPartner();
+    const std::vector<SimulatedNode*> lost_nodes = {leaf_, &cluster_->GetAggregator(0),
+                                                    &cluster_->GetAggregator(1),
+                                                    &cluster_->GetAggregator(2)};
+    for (const SimulatedNode* lost : lost_nodes) {
+      EXPECT_THAT(GetWitnesses(), testing::Not(Contains(lost)));
+      for (SimulatedNode& node : cluster_->nodes()) {
+        if (std::ranges::count(lost_nodes, &node) != 0) continue;
+        cluster_->fabric().SetBlocked(lost->name(), node.name(), true);
+        cluster_->fabric().SetBlocked(node.name(), lost->name(), true);
+      }
+    }
+    if (writes_in_isolation) {
+      cluster_->RunFor(3s);
+      WriteEveryPartition();
+    }
+    for (SimulatedNode* lost : lost_nodes) lost->LosePower();
+    cluster_->StartNode(*partner_);
+    cluster_->RunFor(3s);
+    EXPECT_EQ(cluster_->BecomeMaster(cluster_->GetAggregator(3), /*force=*/true), OkStatus());
+    cluster_->RunFor(15s);
+    return CountEvents("recovered_from_witnesses") != 0;
+  }
+};
+
+// An expected failure: journal/bugs/open/no-takeover-after-forced-election.md.
+TEST_F(ForcedElectionTest, StalePartnerTakesOver) {
+  const bool has_taken_over = LoseSoloLeafWithMostVoters(/*writes_in_isolation=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_taken_over), "has_taken_over");
+}
+
+TEST_F(ForcedElectionTest, StalePartnerDoesNotServeWithoutTheWritesOfLostWitnesses) {
+  EXPECT_FALSE(LoseSoloLeafWithMostVoters(/*writes_in_isolation=*/true));
 }
 
 TEST_F(RestartTest, RemovedAggregatorReadsNothingFromADemotedPrimary) {

@@ -5,7 +5,13 @@
 **Symptom.** A solo leaf was lost together with most voters, while all witnesses ran. After `AGGREGATOR SET AS MASTER FORCE`,
 the partner logged "its witnesses do not know the end of the log". `REMOVE LEAF ... FORCE` then restored all rows.
 
-**Cause,** from reading the code. `Candidate::VerifyTarget` needs a record from the forced epoch, which only the lost primary
-could write. That may be necessary, because the lost versions of the map could have named other witnesses.
+**Cause.** `Candidate::VerifyTarget` needs a record from the forced epoch, which only the lost primary could write.
 
-**Test.** No test shows this bug yet.
+**No safe fix is possible.** Take two runs. In both, the network separates the solo leaf and most voters from all other nodes, and
+those nodes are lost later. In the first run, nothing is written meanwhile. In the second, the separated voters have a master, the solo
+leaf makes them its witnesses, and it acknowledges a write. The remaining nodes have the same state in both runs. A takeover in the
+first run is therefore also one in the second, where it loses that write without a report. `FORCE` recovers the same rows, and reports
+the interval.
+
+**Tests.** `ForcedElectionTest.StalePartnerTakesOver` is the first run, and is expected to fail.
+`ForcedElectionTest.StalePartnerDoesNotServeWithoutTheWritesOfLostWitnesses` is the second.

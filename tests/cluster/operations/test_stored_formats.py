@@ -22,6 +22,7 @@ import pytest
 
 from tests.cluster.harness import BUILD_DIRECTORY, HOST, Cluster, query, wait_until
 from tests.conftest import FIRST_PORT
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "releases"
 SCHEMA = """
@@ -273,6 +274,16 @@ def test_only_copy_from_before_witnesses_existed_is_reported_as_not_verified():
         cluster.connect() as connection,
     ):
         assert find_reported_partitions(connection, UNVERIFIED_DISK_CONDITION) == set(range(4))
+
+
+@known_bug("journal/bugs/open/only-copy-of-old-release-is-unverified.md")
+def test_only_copy_from_before_witnesses_existed_loses_no_row():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "old-disk/0.2.0.tar.xz") as (cluster, _),
+        cluster.connect() as connection,
+    ):
+        [(count,)] = query(connection, "SELECT COUNT(*) FROM shop.payments")
+    assert_known_bug_fixed(count == PAYMENT_COUNT, f"{count} rows, expected {PAYMENT_COUNT}")
 
 
 def confirm_refused_disk(cause, partition_ids):

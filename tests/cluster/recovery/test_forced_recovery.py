@@ -87,6 +87,22 @@ def test_older_rows_survive_an_update_of_a_column_that_joins_the_shard_key(pairs
     assert read_tags(shop) == list(range(ROW_COUNT))
 
 
+def test_update_of_a_column_that_joins_the_shard_key_survives_with_witness_logs(start_cluster):
+    cluster = start_cluster(leaves=4, partitions=8)
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "USE shop")
+        create_table(connection, "PRIMARY KEY (id)")
+        # FORCE and the automatic takeover compete, and neither may lose a write.
+        with lose_writes(cluster):
+            query(connection, "UPDATE t SET amount = amount + 1")
+            query(connection, "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)")
+            query(connection, "UPDATE t SET amount = amount + 1")
+        cluster.wait_until_available()
+        rows = query(connection, "SELECT tag, amount FROM t ORDER BY tag")
+        assert rows == [(tag, tag + 2) for tag in range(ROW_COUNT)]
+
+
 def test_older_rows_survive_a_move_that_is_uncommitted_when_the_first_leaf_fails(pairs, shop):
     create_table(shop, "PRIMARY KEY (id)")
     stale_leaf, lost_leaf = query(shop, "SHOW PARTITIONS")[0][2:4]

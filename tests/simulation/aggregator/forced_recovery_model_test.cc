@@ -40,9 +40,11 @@ struct ModelRow {
 
 class ForcedRecoveryModelTest : public ForcedRecoveryTest, public testing::WithParamInterface<int> {
  protected:
-  void SetUp() override {
+  void SetUp() override { StartWithTable(/*witness_log_limit=*/0); }
+
+  void StartWithTable(uint64_t witness_log_limit) {
     leaf_count_ = std::array{2, 4, 4, 6}[Draw(4)];
-    StartWithLeaves(leaf_count_, GetParam());
+    StartWithLeaves(leaf_count_, GetParam(), witness_log_limit);
     Execute(fmt::format("CREATE {}", kDefinitions[definition_index_]));
     Execute(fmt::format("INSERT INTO t SELECT n, n, n, n FROM numbers WHERE n <= {}",
                         kInitialRowCount));
@@ -194,6 +196,37 @@ TEST_P(ForcedRecoveryModelTest, EachOlderRowExistsOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ForcedRecoveryModelTest, testing::Range(1, kSeedCount + 1));
+
+// The same workload with the default settings, under which the witnesses have every write.
+class CompleteLogModelTest : public ForcedRecoveryModelTest {
+ protected:
+  void SetUp() override { StartWithTable(replication::kDefaultWitnessLogLimit); }
+};
+
+TEST_P(CompleteLogModelTest, TakeoverAndForceChangeNoRow) {
+  StopFirstLeaf();
+  const int schema_change_count = Draw(4);
+  RunWorkload(schema_change_count, /*restarts_other_leaf=*/leaf_count_ > 2 && Draw(3) == 0);
+  const std::string rows = Query("SELECT * FROM t ORDER BY tag");
+  ASSERT_TRUE(client_->rows().has_value()) << rows;
+  cluster_->RunFor(Draw(2) * 3s);
+  lost_leaf_->Kill();
+  cluster_->StartNode(*stale_leaf_);
+  const bool is_forced = GetParam() % 4 != 0;
+  if (is_forced) {
+    // The takeover still waits for the lease of the lost leaf.
+    cluster_->RunFor(300ms);
+    SubmitForce();
+  }
+  ASSERT_TRUE(cluster_->WaitUntil([&] {
+    return CountEvents(is_forced ? "tables_repaired" : "recovered_from_witnesses") != 0;
+  }));
+  ExpectConsistentEntries();
+  EXPECT_EQ(Query("SELECT * FROM t ORDER BY tag"), rows);
+  EXPECT_EQ(Query("SHOW TABLES LIKE 't_displaced%'"), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CompleteLogModelTest, testing::Range(1, kSeedCount / 2 + 1));
 
 // Clients update keys throughout, while any of the pairs lose their later writes.
 class MovedRowModelTest : public ForcedRecoveryTest, public testing::WithParamInterface<int> {

@@ -1,5 +1,7 @@
 // FORCE restores the partitions of a lost pair from the log archive, while the others serve.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <memory>
 #include <string>
@@ -410,6 +412,18 @@ TEST_F(PairRestoreTest, LoadInTheLastSecondIsWhole) {
     EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "1000");
     EXPECT_TRUE(cluster_->WaitUntil([&] { return !answer.empty(); }));
   }
+}
+
+// An expected failure: journal/design/export-barrier.md.
+TEST_F(PairRestoreTest, KeepsTheWritesOfTheLastSecond) {
+  StartBank();
+  WaitForBaseCopies();
+  InsertTransfers(0);
+  LosePair();
+  Execute(MakeForceStatement());
+  const std::string count = Query("SELECT COUNT(*) FROM transfers WHERE id >= 0");
+  ASSERT_TRUE(client_->rows().has_value()) << count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, "100") << "rows are lost", "rows are lost");
 }
 
 TEST_F(PairRestoreTest, LoadDuringAnOutageOfTheBucketIsReportedAsCut) {

@@ -1,5 +1,7 @@
 // A standby applies another cluster's log archive, and serves a consistent state once promoted.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <memory>
 #include <string>
@@ -366,6 +368,29 @@ TEST_F(StandbyTest, FollowsTheRestoreOfALostPair) {
   PromoteStandby();
   EXPECT_EQ(DumpDatabase("shop"), dump);
   ExpectConsistentEntries(0);
+}
+
+// An expected failure: journal/design/standby.md.
+TEST_F(StandbyTest, FollowsTheOtherPairsWhileAPairOfTheSourceIsDown) {
+  options_.leaf_count = 4;
+  StartSource();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  cluster_->RunFor(2s);
+  simulation::SimulatedNode& leaf = cluster_->GetPrimary(0);
+  cluster_->FindPartner(leaf)->Kill();
+  leaf.Kill();
+  cluster_->RunFor(3s);
+  int row_count = 0;
+  for (int id = 0; id < 10; ++id) {
+    if (Query(fmt::format("INSERT INTO t VALUES ({})", id)) == "OK 1") ++row_count;
+  }
+  cluster_->RunFor(20s);
+  SwitchToNewStandby();
+  PromoteStandby();
+  const std::string count = Query("SELECT COUNT(*) FROM t");
+  ASSERT_TRUE(client_->rows().has_value()) << count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, std::to_string(row_count)) << "rows are lost",
+                          "rows are lost");
 }
 
 TEST_F(StandbyTest, FollowsASourceWithoutAMaster) {

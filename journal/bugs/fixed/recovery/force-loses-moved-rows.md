@@ -49,3 +49,9 @@ than the entries, which are now called key change records. So `FORCE` reports ea
 **Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/recovery/test_forced_recovery.py.
 The reports are checked there, in `TablesWhoseMovesHaveNoRecordsAreReported`, and in
 `MovedRowsSurviveAnOldDiskWithinTheRetentionAndAreReportedAfterIt`.
+
+**Independent check.** A model-run review that had not written this argument found that it holds at the time of `FORCE`: in each case,
+no remaining disk has the row. It does not show that the loss cannot be prevented. The first three cases are limits on disk space, and
+the fourth is one on the number of copies of a record. `TablesWhoseMovesHaveNoRecordsAreReported` now has an expected failure for the rows
+that `ALTER TABLE`, `REPLACE` and a leaf that is low on space have moved. With complete witness logs, `CompleteLogModelTest` lost and
+changed no row in 300 seeds of the same workload.

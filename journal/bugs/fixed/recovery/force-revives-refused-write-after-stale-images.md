@@ -30,3 +30,8 @@ Each now gives the finding too. `partition_rules_test.cc` tests those rules; the
 
 **Tests.** `WithdrawnCommitIsAbortedOrReportedWithAStaleCoordinatorImage` and `RefusedCommitIsReportedAfterManyFailovers` in
 `tests/simulation/aggregator/forced_transaction_test.cc` were expected failures before the fix.
+
+**Independent check.** A model-run review that had not written this argument found that it holds. The first case needs two stale disk
+images at once, and a withdrawal that no witness has stored. Answering 1180 for such a withdrawal would avoid it, but would give unknown
+outcomes after ordinary faults, against promise 5. In the second case, discarding the whole tail would cut acknowledged transactions
+instead. Both tests now have an expected failure that shows the refused write.
