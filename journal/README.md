@@ -149,6 +149,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Two statements that release 0.4.0 accepted are refused (open)](bugs/open/new-refusals-of-stored-values.md)
 - [A newer dump makes a channel skip the rows of tables that were empty (open)](bugs/open/newer-dump-skips-rows-of-empty-tables.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
+- [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [A point read fails in a large REPEATABLE READ transaction (open)](bugs/open/own-write-read-exceeds-memory.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
@@ -166,7 +167,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
-- [Some log tails still prevent a takeover after a crash of both leaves (open)](bugs/open/tail-with-possible-effect-prevents-takeover.md)
 - [Some statements take an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
@@ -425,8 +425,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A restored pair lost older rows after a change of the keys](bugs/fixed/recovery/restored-pair-loses-rows-of-key-change.md)
 - [The repair after FORCE took 11 s for 20 tiny tables](bugs/fixed/recovery/slow-repair-of-many-partitions.md)
 - [After a crash of both leaves, the witness log was unusable](bugs/fixed/recovery/tail-prevents-takeover.md)
+- [Some log tails prevented a takeover after a crash of both leaves](bugs/fixed/recovery/tail-with-possible-effect-prevents-takeover.md)
 - [FORCE changed temporary tables without a report](bugs/fixed/recovery/temporary-tables-after-force.md)
 - [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
+- [An undo statement deleted the children of a parent whose key had changed](bugs/fixed/recovery/undo-cascades-to-children.md)
+- [An undo statement changed the decimal numbers of a JSON column](bugs/fixed/recovery/undo-changes-json-numbers.md)
 - [The undo statements of FORCE deleted rows that a job or the repair had moved](bugs/fixed/recovery/undo-deletes-moved-rows.md)
 - [The undo statements of FORCE erased columns that were converted later](bugs/fixed/recovery/undo-erases-converted-column.md)
 
