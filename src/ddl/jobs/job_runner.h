@@ -10,6 +10,7 @@
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
 #include "ddl/jobs/row_expiration.h"
+#include "ddl/jobs/stalled_job_takeover.h"
 #include "ddl/load/load_commit.h"
 #include "ddl/migrations/collation_upgrader.h"
 #include "ddl/recovery/forced_recovery_job.h"
@@ -68,6 +69,7 @@ class JobRunner {
   LoadWatcher load_watcher_{resources_, store_};
   ForcedRecoveryJob forced_recovery_job_{resources_, store_};
   CollationUpgrader collation_upgrader_{resources_, store_};
+  StalledJobTakeover takeover_{resources_, store_};
   WeakPointerFactory<JobRunner> weak_factory_{this};
   io::FiberGroup fibers_;
 };

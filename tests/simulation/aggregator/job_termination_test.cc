@@ -132,5 +132,64 @@ TEST_F(JobTerminationTest, APersistentErrorEndsAJobOrIsReported) {
   }
 }
 
+class MasterLinkTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    StartSqlCluster({});
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, value INT)");
+    Execute("INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)");
+  }
+
+  void BlockLink(const simulation::SimulatedNode& sender, const simulation::SimulatedNode& receiver,
+                 bool is_blocked = true) {
+    cluster_->fabric().SetBlocked(sender.name(), receiver.name(), is_blocked);
+  }
+
+  std::string ListJobErrors() {
+    return Connect(1)->Query(
+        "SELECT COALESCE(error, 'none') FROM information_schema.schema_jobs WHERE state = "
+        "'running'");
+  }
+};
+
+TEST_F(MasterLinkTest, AJobEndsWhileOnlyTheMasterCannotReachALeaf) {
+  for (const bool is_outgoing : {true, false}) {
+    const simulation::SimulatedNode& master = cluster_->GetMaster();
+    const simulation::SimulatedNode& leaf = cluster_->GetPrimary(0);
+    client_ = Connect(&master == &cluster_->GetAggregator(2) ? 1 : 2);
+    BlockLink(is_outgoing ? master : leaf, is_outgoing ? leaf : master);
+    cluster_->RunFor(3s);
+    client_->SendQuery(is_outgoing ? "CREATE INDEX by_value ON t (value)" : "TRUNCATE t");
+    cluster_->RunFor(20s);
+    ASSERT_NE(&cluster_->GetMaster(), &master);
+    EXPECT_EQ(client_->ReadAnswer(), "OK");
+    BlockLink(is_outgoing ? master : leaf, is_outgoing ? leaf : master, false);
+    ExpectHealthy();
+  }
+}
+
+TEST_F(MasterLinkTest, AJobShowsTheMissingLinkIfElectionsAreManual) {
+  Execute("SET GLOBAL auto_master_election = OFF");
+  const simulation::SimulatedNode& master = cluster_->GetMaster();
+  BlockLink(master, cluster_->GetPrimary(0));
+  client_->SendQuery("TRUNCATE t");
+  cluster_->RunFor(20s);
+  EXPECT_THAT(ListJobErrors(), testing::HasSubstr("cannot reach the primary"));
+  EXPECT_EQ(&cluster_->GetMaster(), &master);
+  BlockLink(master, cluster_->GetPrimary(0), false);
+  EXPECT_EQ(client_->ReadAnswer(), "OK");
+}
+
+TEST_F(MasterLinkTest, AJobThatWaitsForATransactionKeepsItsMaster) {
+  const simulation::SimulatedNode& master = cluster_->GetMaster();
+  const auto writer = Connect(1);
+  ASSERT_EQ(writer->Query("BEGIN"), "OK");
+  ASSERT_EQ(writer->Query("DELETE FROM t"), "OK 3");
+  client_->SendQuery("TRUNCATE t");
+  cluster_->RunFor(20s);
+  EXPECT_EQ(ListJobErrors(), "none");
+  EXPECT_EQ(&cluster_->GetMaster(), &master);
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
