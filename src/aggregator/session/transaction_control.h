@@ -58,10 +58,13 @@ class TransactionControl {
   void RecordSnapshot(const catalog::Catalog& catalog) {
     if (IsOpen() && data_->IsSnapshotPinned()) tables_.RecordSnapshot(catalog);
   }
-  // Also applies CheckCutovers(), with or without a transaction.
-  Status CheckTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) const {
-    if (IsOpen()) TL_RETURN_IF_ERROR(tables_.Check(plan, catalog));
-    return CheckCutovers(plan, catalog, IsOpen() ? &tables_ : nullptr, *cutovers_);
+  // Call it before `plan` runs. Also applies CheckCutovers(), with or without a transaction.
+  Status CheckTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) {
+    if (!IsOpen()) return CheckCutovers(plan, catalog, nullptr, *cutovers_);
+    TL_RETURN_IF_ERROR(tables_.Check(plan, catalog));
+    TL_RETURN_IF_ERROR(CheckCutovers(plan, catalog, &tables_, *cutovers_));
+    tables_.RecordAttempt(plan);
+    return OkStatus();
   }
   const catalog::Catalog& RestoreDefaults(const catalog::Catalog& catalog) {
     return IsOpen() ? tables_.RestoreDefaults(catalog) : catalog;

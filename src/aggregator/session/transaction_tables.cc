@@ -133,7 +133,13 @@ Status CheckCutovers(const ExecutablePlan& plan, const catalog::Catalog& catalog
     return used_tables != nullptr && used_tables->HasWrittenOlderVersion(version);
   };
   return cutovers.CheckCutoverSteps(
-      catalog, {plan.tables, plan.view_uses, LocksRows(plan), has_written_older_version});
+      catalog,
+      {plan.tables, plan.view_uses, LocksRows(plan),
+       used_tables != nullptr && used_tables->may_hold_row_locks(), has_written_older_version});
+}
+
+void TransactionTables::RecordAttempt(const ExecutablePlan& plan) {
+  may_hold_row_locks_ |= LocksRows(plan) && !plan.tables.empty();
 }
 
 void TransactionTables::Add(const ExecutablePlan& plan, const catalog::Catalog& catalog) {

@@ -26,12 +26,15 @@ struct ExecutablePlan;
 class TransactionTables {
  public:
   void Add(const ExecutablePlan& plan, const catalog::Catalog& catalog);
+  // Call it before `plan` runs. An attempt can leave locks, even if a new plan then replaces it.
+  void RecordAttempt(const ExecutablePlan& plan);
   // The first call gives the catalog that was known before the transaction took its snapshot.
   void RecordSnapshot(const catalog::Catalog& catalog) {
     if (!snapshot_next_id_) snapshot_next_id_ = catalog.next_id();
   }
   void Clear() {
     entries_.clear();
+    may_hold_row_locks_ = false;
     view_hashes_.clear();
     snapshot_next_id_.reset();
     compared_version_ = 0;
@@ -46,6 +49,7 @@ class TransactionTables {
   // Fails with errors::kRetryable if `catalog` lacks a written table, or has replaced it in that
   // way.
   Status CheckWrittenTables(const catalog::Catalog& catalog) const;
+  bool may_hold_row_locks() const { return may_hold_row_locks_; }
   // Returns whether a barrier at `version` waits for the transaction.
   bool HasWrittenOlderVersion(access::TableVersion version) const;
 
@@ -60,6 +64,7 @@ class TransactionTables {
   };
 
   std::vector<Entry> entries_;
+  bool may_hold_row_locks_ = false;
   // Of the query of each view, by its database and name.
   std::map<std::pair<std::string, std::string>, size_t> view_hashes_;
   std::optional<catalog::StorageId> snapshot_next_id_;

@@ -102,12 +102,6 @@ bool DelaysCutover(const StatementObjects& objects, const Job& job, const Step& 
   });
 }
 
-bool HoldsRowLocks(const StatementObjects& objects, const catalog::Catalog& catalog) {
-  return std::ranges::any_of(catalog.tables(), [&](const auto& entry) {
-    return objects.has_written_older_version({entry.first, UINT64_MAX});
-  });
-}
-
 }  // namespace
 
 Status RaiseViewBarrier(const catalog::Catalog& catalog, access::DataClient& client) {
@@ -192,8 +186,7 @@ Status CutoverCompleter::CheckCutoverSteps(const catalog::Catalog& catalog,
     if (status.ok()) continue;
     // The fence can also wait for the transaction's checks of foreign keys, or for a writer that
     // needs one of its rows. No deadlock detector sees that.
-    if (step_attempts_[{job.id(), job.steps_size()}]->has_timed_out &&
-        HoldsRowLocks(objects, catalog)) {
+    if (step_attempts_[{job.id(), job.steps_size()}]->has_timed_out && objects.may_hold_row_locks) {
       return MakeError(errors::kRetryable,
                        "{}, and may be waiting for this transaction; try restarting transaction",
                        GetMessage(status));

@@ -32,6 +32,7 @@ struct StatementObjects {
   std::span<const catalog::TablePointer> tables;
   std::span<const planner::TableUse> views;
   bool locks_rows = false;
+  bool may_hold_row_locks = false;  // Of the statement's transaction, in any table.
   // Returns whether a barrier at that version waits for the statement's transaction.
   absl::FunctionRef<bool(access::TableVersion)> has_written_older_version;
 };

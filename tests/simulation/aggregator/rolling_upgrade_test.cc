@@ -107,6 +107,26 @@ TEST_F(UnfinalizedClusterTest, ATruncationDuringTheLossOfAPairLeavesOtherPartiti
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "0");
 }
 
+TEST_F(UnfinalizedClusterTest, AReplannedStatementDoesNotWaitForItsOwnLocks) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, email VARCHAR(9) UNIQUE)");
+  Execute("INSERT INTO t VALUES (1, 'a'), (2, 'b')");
+  const auto administrator = Connect(0);
+  const auto waiter = Connect(1);
+  Execute("BEGIN");
+  ASSERT_EQ(Query("SELECT id FROM t WHERE id = 1 FOR UPDATE"), "1");
+  ASSERT_EQ(waiter->Query("SET innodb_lock_wait_timeout = 5"), "OK");
+  ASSERT_EQ(waiter->Query("BEGIN"), "OK");
+  waiter->SendQuery("UPDATE t SET email = 'c' WHERE id = 1");
+  cluster_->RunFor(200ms);
+  administrator->SendQuery("TRUNCATE t");
+  cluster_->RunFor(200ms);
+  Execute("COMMIT");
+  ASSERT_THAT(waiter->ReadAnswer(), testing::StartsWith("ERROR 1213"));
+  EXPECT_EQ(administrator->ReadAnswer(), "OK");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "0");
+}
+
 TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedValuesAgainExceptLocalTimes) {
   StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
   Execute(
