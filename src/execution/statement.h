@@ -43,6 +43,21 @@ class ResultSink {
   virtual Status AddRow(const ResultRow& row) = 0;
 };
 
+// The AUTO_INCREMENT values of a LOAD DATA file that gives none, which all its batches share.
+struct ReservedIds {
+  uint64_t row_count = 0;  // Of the file.
+  // Once this is nonzero, that sequence has reserved a value for each row from `first_row_index`
+  // on.
+  catalog::StorageId sequence_id = 0;
+  uint64_t first_row_index = 0;
+  uint64_t first_id = 0;
+};
+
+struct BatchIds {
+  ReservedIds* ids = nullptr;  // Null if each batch generates its own.
+  uint64_t row_index = 0;      // Of the batch's first row in the file.
+};
+
 // Supplies the rows of plan::VirtualScan: information_schema, or a batch of a LOAD DATA file.
 class VirtualTableReader {
  public:
@@ -58,6 +73,8 @@ class VirtualTableReader {
     return false;
   }
   virtual Status CompleteRow(const catalog::Table& /*table*/, Row& /*row*/) { return OkStatus(); }
+
+  virtual BatchIds GetBatchIds() const { return {}; }
 };
 
 // A row of an INSERT that has the expressions of the plan's row `row_index`, with each parameter

@@ -117,6 +117,30 @@ std::vector<bool> FindBinaryFields(const sql::LoadDataStatement& statement,
   return is_binary;
 }
 
+// Tells `batches` whether the rows of `statement` can all get generated AUTO_INCREMENT values.
+void DescribeIdField(const sql::LoadDataStatement& statement, const catalog::Table& table,
+                     RecordBatchReader& batches) {
+  const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
+  if (!position || table.is_temporary) return;
+  const auto is_id = [&](const sql::ExpressionPointer& node) {
+    return node->kind == sql::Expression::Kind::kColumn && table.FindColumn(node->name) == position;
+  };
+  std::optional<size_t> field_index;
+  for (size_t i = 0; i < statement.fields.size(); ++i) {
+    if (is_id(statement.fields[i])) field_index = i;
+  }
+  for (const sql::Assignment& assignment : statement.assignments) {
+    if (!is_id(assignment.column)) continue;
+    const sql::Expression& value = *assignment.value;
+    const bool is_null = value.kind == sql::Expression::Kind::kLiteral &&
+                         value.literal_kind == sql::LiteralKind::kNull;
+    if (!is_null && (value.kind != sql::Expression::Kind::kDefault || !value.arguments.empty()))
+      return;
+    field_index.reset();
+  }
+  batches.ExpectGeneratedIds(field_index);
+}
+
 // `current` has the name of `table` in a later catalog, or is null.
 Status CheckColumnNames(const catalog::Table& table, const catalog::TablePointer& current) {
   if (current == nullptr || current->id != table.id ||
@@ -143,6 +167,7 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
                     execution::StatementResult& total) {
   Session& session = request.session;
   GeneratedTableReader generated_tables(&session);
+  TL_RETURN_IF_ERROR(batches.CountGeneratedIds([&] { return session.CheckInterrupt(); }));
   for (RecordBatch batch;;) {
     TL_RETURN_IF_ERROR(batches.ReadBatch(batch));
     if (batch.empty()) return OkStatus();
@@ -284,6 +309,7 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
       &reader, FindDateFields(resolved.fields, *table),
       ChooseBatchSize(*table, session.thread().data_client().GetPartitionCount()), &session);
   batches.AddOmittedColumns(*table, resolved.fields);
+  DescribeIdField(resolved, *table, batches);
   const std::vector<bool> is_binary_field = FindBinaryFields(resolved, *table);
   if (is_binary_field.back()) reader.KeepCarriageReturns();
   std::vector<RecordBatchReader::Transcoder> transcoders(resolved.fields.size());

@@ -14,6 +14,19 @@ namespace {
 
 constexpr std::string_view kMemorySubject = "Buffering the lines of LOAD DATA";
 
+template <typename Number>
+void WriteArray(const std::vector<Number>& numbers, ByteWriter& writer) {
+  writer.WriteString(
+      {reinterpret_cast<const char*>(numbers.data()), numbers.size() * sizeof(Number)});
+}
+
+template <typename Number>
+void ReadArray(ByteReader& reader, std::vector<Number>& numbers) {
+  const std::string_view bytes = reader.ReadString();
+  numbers.resize(bytes.size() / sizeof(Number));
+  std::ranges::copy(bytes, reinterpret_cast<char*>(numbers.data()));
+}
+
 }  // namespace
 
 Status RecordBatch::Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) {
@@ -54,6 +67,35 @@ Status RecordBatch::AddLineNumber(const Status& error) const {
                    line_numbers_.front(), line_numbers_.back());
 }
 
+Status RecordBatch::Spill(spill::SpillFile& file) {
+  MemoryReservation block_memory;
+  TL_RETURN_IF_ERROR(io::WaitForMemory(kMemorySubject, 2 * GetSize(), block_memory));
+  std::string block;
+  ByteWriter writer(&block);
+  writer.WriteString(text_);
+  WriteArray(field_sizes_, writer);
+  WriteArray(line_numbers_, writer);
+  TL_ASSIGN_OR_RETURN(const spill::BlockHandle handle,
+                      file.AppendBlock(block, spill::IoMode::kSuspending));
+  TL_RETURN_IF_ERROR(file.Flush(spill::IoMode::kSuspending));
+  RecordBatch records = std::exchange(*this, {});
+  spilled_block_ = handle;
+  return OkStatus();
+}
+
+Status RecordBatch::Restore(const spill::SpillFile& file) {
+  const std::optional<spill::BlockHandle> handle = std::exchange(spilled_block_, std::nullopt);
+  if (!handle) return OkStatus();
+  TL_RETURN_IF_ERROR(io::WaitForMemory(kMemorySubject, 2 * handle->size, memory_));
+  TL_ASSIGN_OR_RETURN(const std::string block, file.ReadBlock(*handle, spill::IoMode::kSuspending));
+  ByteReader reader(block);
+  text_ = reader.ReadString();
+  ReadArray(reader, field_sizes_);
+  ReadArray(reader, line_numbers_);
+  memory_.ForceResize(GetSize());
+  return OkStatus();
+}
+
 StatusOr<bool> RecordBatchReader::ReadAhead(size_t batch_count) {
   for (size_t size = 0; size < batch_count * batch_size_;) {
     TL_RETURN_IF_ERROR(ParseBatch(parsed_batches_.emplace_back()));
@@ -65,11 +107,37 @@ StatusOr<bool> RecordBatchReader::ReadAhead(size_t batch_count) {
   return true;
 }
 
+Status RecordBatchReader::CountGeneratedIds(absl::FunctionRef<Status()> check_interrupt) {
+  // A file of a few batches needs no disk.
+  constexpr size_t kMaxUnspilledBatchCount = 2;
+  while (expects_generated_ids_) {
+    TL_RETURN_IF_ERROR(check_interrupt());
+    RecordBatch& batch = parsed_batches_.emplace_back();
+    TL_RETURN_IF_ERROR(ParseBatch(batch));
+    if (batch.empty()) {
+      batch = {};
+      reserved_ids_ = {.row_count = parsed_row_count_};
+      break;
+    }
+    if (parsed_batches_.size() <= kMaxUnspilledBatchCount) continue;
+    if (const Status status = batch.Spill(spill_file_); !status.ok()) {
+      session_->evaluation().warnings.Add(
+          MakeError(GetErrorCode(status), "The generated values need not be consecutive: {}",
+                    GetMessage(status)));
+      break;
+    }
+  }
+  return OkStatus();
+}
+
 Status RecordBatchReader::ReadBatch(RecordBatch& batch) {
   has_returned_batch_ = true;
   if (parsed_batches_.empty()) return ParseBatch(batch);
   batch = std::move(parsed_batches_.front());
   parsed_batches_.pop_front();
+  TL_RETURN_IF_ERROR(batch.Restore(spill_file_));
+  if (reserved_ids_) batch.ids_ = {&*reserved_ids_, returned_row_count_};
+  returned_row_count_ += batch.line_numbers_.size();
   return OkStatus();
 }
 
@@ -113,6 +181,11 @@ Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
     TL_ASSIGN_OR_RETURN(const bool has_record, reader_->ReadRecord(&record_));
     if (!has_record) break;
     batch.line_numbers_.push_back(reader_->line_number());
+    ++parsed_row_count_;
+    if (expects_generated_ids_ && id_field_index_) {
+      const std::optional<std::string_view>& id = record_[*id_field_index_];
+      expects_generated_ids_ = !id || (*id == "0" && session_->settings().generates_id_for_zero);
+    }
     for (const DateField& field : date_fields_) {
       const std::optional<std::string_view>& text = record_[field.index];
       if (!text) continue;

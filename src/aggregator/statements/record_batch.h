@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "base/node_memory.h"
 #include "execution/maintenance/bulk_load.h"
 #include "execution/statement.h"
+#include "spill/spill_file.h"
 
 namespace twinleaf::aggregator {
 
@@ -27,16 +29,23 @@ class RecordBatch {
   bool empty() const { return line_numbers_.empty(); }
   size_t GetSize() const;  // In bytes.
   execution::LineRange GetLines() const { return {line_numbers_.front(), line_numbers_.back()}; }
+  execution::BatchIds ids() const { return ids_; }
 
  private:
   friend class RecordBatchReader;
 
   static constexpr uint32_t kNullSize = UINT32_MAX;
 
+  // Moves the records to `file`, unless that fails.
+  Status Spill(spill::SpillFile& file);
+  Status Restore(const spill::SpillFile& file);
+
   std::string text_;  // Of all fields, one after the other.
   std::vector<uint32_t> field_sizes_;
   std::vector<uint64_t> line_numbers_;
   MemoryReservation memory_;
+  std::optional<spill::BlockHandle> spilled_block_;
+  execution::BatchIds ids_;
 };
 
 // The virtual tables of a load's plan: the file, and those that the subqueries of its SET clause
@@ -56,6 +65,7 @@ class LoadTableReader final : public execution::VirtualTableReader {
   Status CompleteRow(const catalog::Table& table, Row& row) override {
     return generated_tables_.CompleteRow(table, row);
   }
+  execution::BatchIds GetBatchIds() const override { return batch_.ids(); }
 
  private:
   static bool IsFile(const catalog::Table& table) { return table.database.empty(); }
@@ -97,6 +107,15 @@ class RecordBatchReader {
     transcoders_ = std::move(transcoders);
   }
 
+  // Says that the rows get generated AUTO_INCREMENT values, unless the field `field_index` has one.
+  void ExpectGeneratedIds(std::optional<size_t> field_index) {
+    expects_generated_ids_ = true;
+    id_field_index_ = field_index;
+  }
+  // Call it before the first ReadBatch(), so that the batches can share consecutive values. It
+  // reads the file into a spill file, and stops early at an explicit value or if the disk is full.
+  Status CountGeneratedIds(absl::FunctionRef<Status()> check_interrupt);
+
   // Replaces `batch`. It is empty at the end of the file.
   Status ReadBatch(RecordBatch& batch);
   bool has_returned_batch() const { return has_returned_batch_; }
@@ -117,6 +136,12 @@ class RecordBatchReader {
   DelimitedReader::Record record_;
   std::deque<RecordBatch> parsed_batches_;
   bool has_returned_batch_ = false;
+  bool expects_generated_ids_ = false;  // Until a record has an explicit value.
+  std::optional<size_t> id_field_index_;
+  uint64_t parsed_row_count_ = 0;
+  uint64_t returned_row_count_ = 0;
+  std::optional<execution::ReservedIds> reserved_ids_;
+  spill::SpillFile spill_file_{session_->thread().environment()};
 };
 
 // Returns whether the SET clause of a load has a subquery of a table or view.

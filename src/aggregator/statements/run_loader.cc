@@ -273,6 +273,7 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     const size_t max_batch_size =
         GetMemoryBudget() / kMemoryPerBatchByte / GetConcurrentBatchCount(session.thread());
     batches.set_batch_size(std::min(kBatchSizeFactor * batches.batch_size(), max_batch_size));
+    TL_RETURN_IF_ERROR(batches.CountGeneratedIds([&] { return report(0); }));
     RunPipeline pipeline(
         *plan, *current, load_id, batches, request, report, CallsFunctions(statement, *current),
         std::ranges::any_of(std::get<sql::LoadDataStatement>(statement.node).assignments,

@@ -36,6 +36,10 @@ std::set<plan::Slot> CollectSlots(const expression::Expression& root) {
   return slots;
 }
 
+BatchIds GetBatchIds(const StatementContext& context) {
+  return context.virtual_tables == nullptr ? BatchIds() : context.virtual_tables->GetBatchIds();
+}
+
 // The converted rows of one statement. The indexes of its functions refer to the current batch.
 struct NewRows {
   struct Header {
@@ -206,6 +210,7 @@ class InsertBody : public StatementBody {
     if (access::GetRetryReason(status) == access::RetryReason::kGeneratedValueExists) {
       frame.statement()->sequences->DiscardBlock(
           {*node_.target.table, *table_.writer.auto_increment_column()});
+      if (ReservedIds* file_ids = GetBatchIds(*frame.statement()).ids) file_ids->sequence_id = 0;
     }
     TL_RETURN_IF_ERROR(status);
 
@@ -437,12 +442,21 @@ class InsertBody : public StatementBody {
     const StatementContext& context = *frame.statement();
     const bool is_id = position == table_.writer.auto_increment_column();
     const size_t count = run.end - run.begin;
+    const auto [file_ids, row_index] = is_id ? GetBatchIds(context) : BatchIds();
+    const catalog::StorageId sequence_id = GetColumn(position).sequence_id;
+    if (file_ids != nullptr && file_ids->sequence_id == sequence_id &&
+        rows.reserved_id_count == 0) {
+      rows.next_reserved_id = file_ids->first_id + (row_index - file_ids->first_row_index) * step;
+      rows.reserved_id_count = file_ids->row_count - row_index;
+    }
     if (is_id && rows.reserved_id_count != 0) {
       rows.reserved_id_count -= count;
       return std::exchange(rows.next_reserved_id, rows.next_reserved_id + count * step);
     }
     size_t later_count = 0;
-    if (is_id && run.end == rows.size() && rows.HasNextBatch()) {
+    if (file_ids != nullptr) {
+      later_count = file_ids->row_count - row_index - count;
+    } else if (is_id && run.end == rows.size() && rows.HasNextBatch()) {
       const std::vector<bool>& needs_id = rows.backlog->needs_id;
       const auto next_row = needs_id.begin() + static_cast<ptrdiff_t>(rows.backlog->read_row_count);
       later_count = std::find(next_row, needs_id.end(), false) - next_row;
@@ -455,6 +469,7 @@ class InsertBody : public StatementBody {
       rows.next_reserved_id = first + count * step;
       rows.reserved_id_count = later_count;
     }
+    if (file_ids != nullptr) *file_ids = {file_ids->row_count, sequence_id, row_index, first};
     return first;
   }
 

@@ -60,5 +60,46 @@ TEST_F(LargeInsertTest, ContinuesAboveAnExplicitId) {
             "1;100;5001;5099");
 }
 
+struct LoadCase {
+  int row_count;
+  const char* id_field;
+  const char* clauses;
+  int increment = 1;
+};
+
+class LargeLoadTest : public ServerFixture, public testing::WithParamInterface<LoadCase> {};
+
+TEST_P(LargeLoadTest, GeneratesConsecutiveIdsBesideOtherInserts) {
+  const auto [row_count, id_field, clauses, increment] = GetParam();
+  ASSERT_EQ(Query("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, line INT)"), "OK");
+  ASSERT_EQ(Query(fmt::format("SET auto_increment_increment = {}", increment)), "OK");
+  std::string file;
+  for (int line = 0; line < row_count; ++line)
+    file += fmt::format("{}{}\t{}\n", id_field, line, std::string(100'000, 'x'));
+  client_->SetLocalFile(std::move(file));
+  const auto other = ConnectAs(0, "root");
+  std::string answer;
+  io::FiberGroup fibers(aggregators_.cluster().client_environment().loop);
+  fibers.Start([&] {
+    answer = Query(fmt::format(
+        "LOAD DATA LOCAL INFILE 'f' INTO TABLE t {} line = line + SLEEP(0.001)", clauses));
+  });
+  while (fibers.size() != 0) {
+    ASSERT_THAT(other->Query("INSERT INTO t (line) VALUES (NULL)"), StartsWith("OK 1"));
+    simulator_.RunFor(5ms);
+  }
+  ASSERT_THAT(answer, StartsWith(fmt::format("OK {}", row_count)));
+  EXPECT_EQ(Query(fmt::format("SELECT COUNT(*) FROM t WHERE id = LAST_INSERT_ID() + line * {}",
+                              increment)),
+            std::to_string(row_count));
+}
+
+// A file of 60 lines is loaded in a transaction, and one of 190 lines by a job.
+INSTANTIATE_TEST_SUITE_P(Files, LargeLoadTest,
+                         testing::Values(LoadCase{60, "", "(line, @padding) SET"},
+                                         LoadCase{60, "\\N\t", "(id, line, @padding) SET", 3},
+                                         LoadCase{60, "7\t", "(id, line, @padding) SET id = NULL,"},
+                                         LoadCase{190, "0\t", "(id, line, @padding) SET"}));
+
 }  // namespace
 }  // namespace twinleaf::aggregator
