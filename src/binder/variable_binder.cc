@@ -6,6 +6,7 @@
 #include "binder/expression_binder.h"
 #include "expression/coercion/coercion.h"
 #include "types/conversion.h"
+#include "types/utf8.h"
 
 namespace twinleaf::binder {
 namespace {
@@ -63,8 +64,12 @@ StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, S
   TL_ASSIGN_OR_RETURN(Expression value, expressions_.BindExpression(*node.arguments[0], scope));
   TL_ASSIGN_OR_RETURN(value, ApplyConnectionCollationToText(std::move(value), state_));
   // As in MySQL, the variable of a field remains a string: a row can skip the assignment.
-  assigned_variables_[node.name] =
-      is_field && !value->type().IsString() ? field->second->type() : value->type();
+  // An ASCII constant has the same bytes in the field's character set.
+  const bool keeps_field_type =
+      is_field && (!value->type().IsString() || (value->kind() == ExpressionKind::kConstant &&
+                                                 value->constant().kind() == ValueKind::kString &&
+                                                 IsAscii(value->constant().GetString())));
+  assigned_variables_[node.name] = keeps_field_type ? field->second->type() : value->type();
   return MakeCall(FunctionId::kSetUserVariable, {name, std::move(value)});
 }
 

@@ -118,6 +118,13 @@ TEST_F(LoadDataTest, ChecksAFieldThatReachesItsColumnIndirectly) {
   }
 }
 
+TEST_F(LoadDataTest, AVariableKeepsItsBytesIfARowSkipsTheAssignmentOfAText) {
+  constexpr std::string_view kClauses =
+      "CHARACTER SET binary (@a) SET value = IF(@a = '-', @a := 'no', @a)";
+  EXPECT_EQ(LoadValue("TEXT CHARSET latin1", kClauses, "\xe9\n"), "E9");
+  EXPECT_EQ(LoadValue("TEXT CHARSET latin1", kClauses, "-\n", "value"), "no");
+}
+
 TEST_F(LoadDataTest, RunsAssignmentsFromLeftToRight) {
   const auto load_row = [&](std::string_view clauses) {
     return LoadValue("DECIMAL(12, 8) DEFAULT 7", clauses, "2\n", "id, value");
