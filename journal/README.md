@@ -138,7 +138,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A read of gtid_executed ignores KILL (open)](bugs/open/gtid-executed-ignores-kill.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
-- [The generated ids of LOAD DATA need not be consecutive (open)](bugs/open/load-ids-not-consecutive.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A long full-text search can exceed the memory budget (open)](bugs/open/long-fulltext-search-memory.md)
@@ -146,7 +145,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
 - [The output of mysqlbinlog fails at CREATE DATABASE (open)](bugs/open/mysqlbinlog-replay-fails.md)
-- [Two statements that release 0.4.0 accepted are refused (open)](bugs/open/new-refusals-of-stored-values.md)
 - [A newer dump makes a channel skip the rows of tables that were empty (open)](bugs/open/newer-dump-skips-rows-of-empty-tables.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
@@ -514,6 +512,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A busy or very large row kept a schema job from ending](bugs/fixed/schema/job-batch-timeouts.md)
 - [A schema job filled the disks of a pair](bugs/fixed/schema/job-fills-disk.md)
 - [A job never ended while two leaves could not reach each other](bugs/fixed/schema/job-hangs-on-leaf-link.md)
+- [No job ended while the master could not reach one leaf](bugs/fixed/schema/job-hangs-on-master-link.md)
 - [Some retry loops of jobs had no end, and one ended too early](bugs/fixed/schema/job-retry-loops.md)
 - [A schema job could stop one master after another](bugs/fixed/schema/job-stops-each-master.md)
 - [A transaction got error 1235 while the columns of its table were reordered](bugs/fixed/schema/kept-default-after-reorder.md)
@@ -536,6 +535,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [RENAME TABLE created materialized views without a privilege](bugs/fixed/schema/rename-created-view-without-privilege.md)
 - [A column could not be renamed and numbered at once](bugs/fixed/schema/renamed-column-not-numbered.md)
 - [TRUNCATE, DROP and RENAME overtook older writers](bugs/fixed/schema/replacement-overtakes-writers.md)
+- [A replanned statement deadlocked with a cutover](bugs/fixed/schema/replanned-statement-deadlocks-cutover.md)
 - [The table that a restore filled was listed and writable](bugs/fixed/schema/restored-table-is-listed-and-writable.md)
 - [TRUNCATE and RENAME committed half of a transaction](bugs/fixed/schema/transaction-split-by-truncate.md)
 - [RENAME during RESTORE TABLE gave two tables one name](bugs/fixed/schema/two-tables-with-one-name.md)
@@ -634,6 +634,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Rare expressions with operands of unrelated types differed from MySQL](bugs/fixed/sql/mixed-operand-types.md)
 - [Nested IN subqueries exhausted an aggregator](bugs/fixed/sql/nested-in-subquery.md)
 - [A nested `LIMIT` did not take the first rows of the index](bugs/fixed/sql/nested-limit-order.md)
+- [Two statements that release 0.4.0 accepted were refused](bugs/fixed/sql/new-refusals-of-stored-values.md)
 - [A condition went on after a NULL conjunct](bugs/fixed/sql/null-conjunct.md)
 - [A NULL variable made COALESCE compare as text](bugs/fixed/sql/null-variable-type.md)
 - [A column of an enclosing query counted as not grouped](bugs/fixed/sql/outer-column-not-grouped.md)
@@ -737,6 +738,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A large write could commit after its user-level lock was lost](bugs/fixed/transactions/large-write-loses-fencing-token.md)
 - [Under clock skew, REPEATABLE READ saw later writes](bugs/fixed/transactions/lazy-snapshot-with-clock-skew.md)
 - [A large load committed under read_only](bugs/fixed/transactions/load-after-read-only.md)
+- [The generated ids of LOAD DATA were not consecutive](bugs/fixed/transactions/load-ids-not-consecutive.md)
 - [Aliases under LOCK TABLES were not enforced](bugs/fixed/transactions/lock-aliases-not-enforced.md)
 - [The next holder of a lock missed the previous holder's commit](bugs/fixed/transactions/lock-released-before-commit-visible.md)
 - [COMMIT ended the snapshot of LOCK TABLES](bugs/fixed/transactions/lock-tables-snapshot.md)
