@@ -20,7 +20,6 @@ constexpr size_t kRegexMemoryPerSet = 8192;
 constexpr size_t kJsonMemoryPerByte = 16;
 constexpr size_t kJsonMemoryPerContainer = 80;
 constexpr uint64_t kJsonWorkPerByte = 6;
-constexpr size_t kMinCheckedResultSize = size_t{32} << 10;
 constexpr size_t kMaxShortResultSize = size_t{256} << 10;
 
 uint64_t GetTextSize(const Value& value) {

@@ -55,6 +55,9 @@ class Expression;
 // whose evaluation is short and succeeds.
 Value EvaluateShortConstant(const Expression& expression);
 
+// A value of this size counts against the memory budget for as long as it exists.
+inline constexpr size_t kMinCheckedResultSize = size_t{32} << 10;
+
 // Records an error in `context` if `result` is large and the node's memory budget is exceeded.
 void CheckResultMemory(const Value& result, EvaluationContext& context);
 

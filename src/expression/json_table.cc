@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "expression/call_cost.h"
 #include "types/coercion.h"
 
 namespace twinleaf::expression {
@@ -92,11 +93,13 @@ StatusOr<Value> ConvertJsonTableValue(const JsonDocument& document, const JsonTa
 }
 
 Status VisitJsonTableRows(const JsonTableColumn& table, JsonDocument& document,
-                          const ConversionContext& context, std::span<Value> slots,
+                          EvaluationContext& context, std::span<Value> slots,
+                          absl::FunctionRef<Status(size_t)> charge_row,
                           absl::FunctionRef<Status()> consume) {
   uint64_t ordinal = 0;
   for (JsonDocument* row : table.path.Find(document)) {
     ++ordinal;
+    size_t row_size = 0;
     for (const JsonTableColumn& column : table.columns) {
       if (column.kind == Kind::kNested) {
         SetToNull(column, slots);
@@ -104,13 +107,21 @@ Status VisitJsonTableRows(const JsonTableColumn& table, JsonDocument& document,
         slots[column.slot] = Value::Uint(ordinal);
       } else {
         TL_ASSIGN_OR_RETURN(slots[column.slot], EvaluateColumn(column, *row, context));
+        const Value& value = slots[column.slot];
+        if (value.GetHeapSize() == 0) continue;
+        context.CountWork(EstimateConversionCost(value, /*parses_json=*/false).work);
+        CheckResultMemory(value, context);
+        TL_RETURN_IF_ERROR(context.TakeError());
+        if (value.GetHeapSize() < kMinCheckedResultSize)
+          TL_RETURN_IF_ERROR(charge_row(row_size += value.GetHeapSize()));
       }
     }
     // Sibling paths give their rows in turn. Without any, the row has NULL for them all.
     bool has_nested_row = false;
     for (const JsonTableColumn& column : table.columns) {
       if (column.kind != Kind::kNested) continue;
-      TL_RETURN_IF_ERROR(VisitJsonTableRows(column, *row, context, slots, [&] {
+      const auto charge_nested_row = [&](size_t size) { return charge_row(row_size + size); };
+      TL_RETURN_IF_ERROR(VisitJsonTableRows(column, *row, context, slots, charge_nested_row, [&] {
         has_nested_row = true;
         return consume();
       }));

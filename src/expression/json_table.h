@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "expression/evaluation_context.h"
 #include "expression/functions/json_path.h"
 #include "types/conversion.h"
 
@@ -37,9 +38,11 @@ StatusOr<Value> ConvertJsonTableValue(const JsonDocument& document, const JsonTa
                                       const ConversionContext& context);
 
 // Writes each row that the kNested column `table` gives for `document` to `slots`, and calls
-// `consume`, whose error it returns unchanged.
+// `consume`, whose error it returns unchanged. After each column, `charge_row` gets the bytes of
+// the row's values that are too short to count against the memory budget by themselves.
 Status VisitJsonTableRows(const JsonTableColumn& table, JsonDocument& document,
-                          const ConversionContext& context, std::span<Value> slots,
+                          EvaluationContext& context, std::span<Value> slots,
+                          absl::FunctionRef<Status(size_t)> charge_row,
                           absl::FunctionRef<Status()> consume);
 
 }  // namespace twinleaf::expression

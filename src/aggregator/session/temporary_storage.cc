@@ -91,9 +91,9 @@ Status TemporaryStorage::AssignStorage(catalog::Table& table, MonotonicTime snap
   return OkStatus();
 }
 
-void TemporaryStorage::ReleaseStorage(const catalog::Table& table, bool is_reusable) {
+void TemporaryStorage::ReleaseStorage(std::span<const StorageId> ids, bool is_reusable) {
   const bool is_deleting = !released_ids_.empty();
-  for (const StorageId id : table.GetStorageIds()) {
+  for (const StorageId id : ids) {
     thread_.server().sequences.RemoveSequence(id);
     released_ids_.push_back({id, is_reusable});
   }

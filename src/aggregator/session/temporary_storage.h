@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <span>
 #include <vector>
 
 #include "base/status.h"
@@ -26,8 +27,8 @@ class TemporaryStorage {
   // Gives `table` an id and empty storage. A snapshot from `snapshot_time` or later sees no former
   // rows there. Only the thread's first call needs a master. Must be called on a fiber.
   Status AssignStorage(catalog::Table& table, MonotonicTime snapshot_time);
-  // No transaction may still write `table`. Unless `is_reusable`, one of unknown outcome may.
-  void ReleaseStorage(const catalog::Table& table, bool is_reusable);
+  // No transaction may still write to `ids`. Unless `is_reusable`, one of unknown outcome may.
+  void ReleaseStorage(std::span<const catalog::StorageId> ids, bool is_reusable);
   // Call it when partitions may have lost the deletions so far.
   void PreventReuseOfReleasedIds();
 

@@ -7,35 +7,45 @@ namespace {
 
 constexpr size_t kPlanCacheSize = size_t{256} << 10;
 
-size_t EstimateMemory(const std::vector<catalog::TablePointer>& tables) {
+size_t EstimateMemory(const catalog::Table& table) {
   constexpr size_t kElementSize = 1024;
-  size_t size = tables.empty() ? 0 : kPlanCacheSize;
-  for (const catalog::TablePointer& table : tables)
-    size += kElementSize * (table->columns.size() + table->indexes.size());
+  // The texts of the encoded form, with the unused capacity and the overhead of their allocations.
+  size_t size = 2 * catalog::EncodeTable(table).size() +
+                kElementSize * (table.columns.size() + table.indexes.size());
+  for (const catalog::Column& column : table.columns) {
+    if (column.type.members != nullptr)
+      size += column.type.members->capacity() * sizeof(std::string);
+  }
   return size;
 }
 
 }  // namespace
 
 TemporaryTables::~TemporaryTables() {
-  dropped_tables_.insert(dropped_tables_.end(), tables_.begin(), tables_.end());
+  for (const catalog::TablePointer& table : tables_) DropStorage(*table);
   ReleaseDroppedTables();
 }
 
 Status TemporaryTables::AddTable(const catalog::TablePointer& table) {
   tables_.push_back(table);
   metadata_.reset();
-  Status status = memory_.Resize(EstimateMemory(tables_));
+  table_size_ += EstimateMemory(*table);
+  Status status = memory_.Resize(kPlanCacheSize + table_size_);
   if (!status.ok()) RemoveTable(table);
   return status;
 }
 
 void TemporaryTables::RemoveTable(const catalog::TablePointer& table, bool keeps_rows) {
-  if (!keeps_rows) dropped_tables_.push_back(table);
-  std::erase(tables_, table);
+  if (!keeps_rows) DropStorage(*table);
+  if (std::erase(tables_, table) != 0) table_size_ -= EstimateMemory(*table);
   metadata_.reset();
   plans_.reset();
-  if (tables_.empty()) memory_.Release();
+  // A decrease cannot fail.
+  memory_.Resize(tables_.empty() ? 0 : kPlanCacheSize + table_size_).IgnoreError();
+}
+
+void TemporaryTables::DropStorage(const catalog::Table& table) {
+  for (const catalog::StorageId id : table.GetStorageIds()) dropped_ids_.push_back(id);
 }
 
 const MetadataPointer& TemporaryTables::ExtendMetadata(const MetadataPointer& base) {

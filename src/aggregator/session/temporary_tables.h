@@ -35,15 +35,18 @@ class TemporaryTables {
   void NoteUnknownOutcome() { has_unknown_outcome_ = true; }
   // Call it when the session has no transaction.
   void ReleaseDroppedTables() {
-    for (const catalog::TablePointer& table : dropped_tables_)
-      storage_.ReleaseStorage(*table, !has_unknown_outcome_);
-    dropped_tables_.clear();
+    if (dropped_ids_.empty()) return;
+    storage_.ReleaseStorage(dropped_ids_, !has_unknown_outcome_);
+    dropped_ids_.clear();
   }
 
  private:
+  void DropStorage(const catalog::Table& table);
+
   TemporaryStorage& storage_;
   std::vector<catalog::TablePointer> tables_;
-  std::vector<catalog::TablePointer> dropped_tables_;
+  size_t table_size_ = 0;  // The estimated memory of `tables_`.
+  std::vector<catalog::StorageId> dropped_ids_;
   MetadataPointer metadata_;  // Null after a change.
   std::unique_ptr<planner::PlanCache<ExecutablePlan>> plans_;
   MessageMemory memory_{/*uncounted_size=*/0};

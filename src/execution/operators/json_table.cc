@@ -1,5 +1,6 @@
 #include "expression/json_table.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -30,8 +31,11 @@ class JsonTableOperator : public Operator {
     }
     MemoryCharge charge(frame.memory());
     TL_RETURN_IF_ERROR(charge.Add(memory_size));
+    const auto charge_row = [&](size_t row_size) {
+      return charge.Resize(std::max(charge.size(), memory_size + row_size));
+    };
     return VisitJsonTableRows(*node_.definition, document, frame.evaluation(), frame.slots(),
-                              [&]() -> Status {
+                              charge_row, [&]() -> Status {
                                 TL_RETURN_IF_ERROR(frame.CountRow());
                                 return consume();
                               });
