@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <iterator>
 #include <memory>
 #include <utility>
 
 #include "execution/operators/alternative_indexes.h"
+#include "execution/row_sorter.h"
 #include "execution/table_codec.h"
 #include "expression/fulltext/document_matcher.h"
 #include "expression/fulltext/search_query.h"
@@ -18,7 +18,7 @@ namespace twinleaf::execution {
 namespace {
 
 using fulltext::Clause;
-using RowKeys = std::vector<std::string>;  // Sorted and distinct.
+using KeyVisitor = absl::FunctionRef<Status(std::string_view)>;
 
 // The document entries that a statement reads to estimate the size of a table, in all partitions
 // together and at least in one. The standard error is about 1%.
@@ -27,9 +27,27 @@ constexpr size_t kMinPartitionSampleSize = 16;
 // Reading this many entries costs about as much as testing one row.
 constexpr size_t kEntriesPerRow = 16;
 
-void SortAndDeduplicate(RowKeys& keys) {
-  if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+// Calls `visit` in `direction` with the distinct row keys that `produce` passes to its argument.
+// They can spill.
+Status VisitSortedKeys(Frame& frame, ScanDirection direction,
+                       absl::FunctionRef<Status(KeyVisitor)> produce, KeyVisitor visit) {
+  std::string buffer;
+  // No row key is a prefix of another, so the complements have the opposite order.
+  const auto orient_key = [&](std::string_view key) -> std::string_view {
+    if (direction == ScanDirection::kForward) return key;
+    buffer = key;
+    for (char& byte : buffer) byte = static_cast<char>(~byte);
+    return buffer;
+  };
+  RowSorter sorter(frame);
+  TL_RETURN_IF_ERROR(
+      produce([&](std::string_view key) { return sorter.AddEntry(orient_key(key), {}); }));
+  std::string previous_key;
+  return sorter.VisitEntries([&](std::string_view key, std::string_view /*value*/) {
+    if (key == previous_key) return OkStatus();
+    previous_key = key;
+    return visit(orient_key(key));
+  });
 }
 
 class IndexReader {
@@ -47,32 +65,35 @@ class IndexReader {
     return IndexReader(scan, index.id, std::move(query), frame);
   }
 
-  // Appends the keys in any order.
-  Status FindRows(bool locks_ranges, MemoryCharge& charge, RowKeys* keys) {
+  // Visits the keys of the rows that can match, in any order and possibly repeated.
+  Status FindRows(bool locks_ranges, KeyVisitor visit) {
     std::vector<TermSet> requirements;
     CollectRequirements(query_.root, &requirements);
     TL_ASSIGN_OR_RETURN(const size_t shortest, FindShortest(requirements));
-    TL_ASSIGN_OR_RETURN(RowKeys found,
-                        ReadRowKeys(requirements[shortest], /*locks_entries=*/false, charge));
+    const TermSet terms = std::move(requirements[shortest]);
+    requirements.erase(requirements.begin() + static_cast<ptrdiff_t>(shortest));
     if (locks_ranges) {
       // Like writers, it locks the rows before their entries.
-      for (const std::string& key : found)
-        TL_RETURN_IF_ERROR(partition_.Lock(key, scan_.lock->mode, GetLockWait(*scan_.lock)));
-      TL_ASSIGN_OR_RETURN(found,
-                          ReadRowKeys(requirements[shortest], /*locks_entries=*/true, charge));
+      TL_RETURN_IF_ERROR(VisitDistinctRowKeys(terms, [&](std::string_view key) {
+        return partition_.Lock(key, scan_.lock->mode, GetLockWait(*scan_.lock));
+      }));
     }
-    for (size_t i = 0; i < requirements.size() && !locks_ranges && !found.empty(); ++i) {
-      if (i == shortest) continue;
-      const size_t max_count = kEntriesPerRow * found.size();
-      TL_ASSIGN_OR_RETURN(const size_t count, CountEntries(requirements[i], max_count));
-      if (count >= max_count) continue;
-      MemoryCharge other_charge(frame_.memory());
-      TL_ASSIGN_OR_RETURN(const RowKeys other,
-                          ReadRowKeys(requirements[i], /*locks_entries=*/false, other_charge));
-      std::erase_if(
-          found, [&](const std::string& key) { return !std::ranges::binary_search(other, key); });
+    if (locks_ranges || requirements.empty()) return VisitRowKeys(terms, locks_ranges, visit);
+
+    // The other requirements save the tests of rows only while the keys fit in memory.
+    std::vector<std::string> keys;
+    MemoryCharge charge(frame_.memory());
+    bool fits_in_memory = true;
+    TL_RETURN_IF_ERROR(VisitRowKeys(terms, /*locks_entries=*/false, [&](std::string_view key) {
+      fits_in_memory = fits_in_memory && !frame_.memory()->ShouldSpill(charge.size());
+      if (!fits_in_memory) return visit(key);
+      return charge.Add(2 * sizeof(std::string) + keys.emplace_back(key).size());
+    }));
+    TL_RETURN_IF_ERROR(ApplyRequirements(requirements, &keys));
+    for (const std::string& key : keys) {
+      TL_RETURN_IF_ERROR(frame_.CountRow());
+      TL_RETURN_IF_ERROR(visit(key));
     }
-    std::ranges::move(found, std::back_inserter(*keys));
     return OkStatus();
   }
 
@@ -128,6 +149,30 @@ class IndexReader {
     requirements->push_back(std::move(terms));
   }
 
+  // Removes the keys whose rows fail one of `requirements`, unless testing those rows costs less.
+  Status ApplyRequirements(const std::vector<TermSet>& requirements,
+                           std::vector<std::string>* keys) {
+    if (!std::ranges::is_sorted(*keys)) std::ranges::sort(*keys);
+    keys->erase(std::ranges::unique(*keys).begin(), keys->end());
+    for (const TermSet& terms : requirements) {
+      const size_t max_count = kEntriesPerRow * keys->size();
+      TL_ASSIGN_OR_RETURN(const size_t count, CountEntries(terms, max_count));
+      if (count >= max_count) continue;
+      std::vector<bool> is_found(keys->size());
+      TL_RETURN_IF_ERROR(VisitRowKeys(terms, /*locks_entries=*/false, [&](std::string_view key) {
+        const auto found = std::ranges::lower_bound(*keys, key);
+        if (found != keys->end() && *found == key) is_found[found - keys->begin()] = true;
+        return OkStatus();
+      }));
+      size_t kept_count = 0;
+      for (size_t i = 0; i < keys->size(); ++i) {
+        if (is_found[i]) (*keys)[kept_count++].swap((*keys)[i]);
+      }
+      keys->resize(kept_count);
+    }
+    return OkStatus();
+  }
+
   // Reads a few times as many entries of each set as the shortest has.
   StatusOr<size_t> FindShortest(const std::vector<TermSet>& sets) {
     for (size_t max_count = kEntriesPerRow; sets.size() > 1; max_count *= 8) {
@@ -179,8 +224,6 @@ class IndexReader {
     CollectProbedTerms(query_.root, &terms);
     std::ranges::sort(terms);
     terms.erase(std::ranges::unique(terms).begin(), terms.end());
-    MemoryCharge charge(frame_.memory());
-    TL_ASSIGN_OR_RETURN(const RowKeys keys, ReadRowKeys(terms, /*locks_entries=*/false, charge));
 
     const catalog::Table& table = *scan_.table;
     const IndexCodec codec(table, table.GetPrimaryIndex());
@@ -190,17 +233,20 @@ class IndexReader {
     std::string value;
     Row row(table.columns.size());
     Row document(index.columns.size());
-    for (const std::string& key : keys) {
+    bool is_complete = false;
+    const Status status = VisitDistinctRowKeys(terms, [&](std::string_view key) -> Status {
       TL_RETURN_IF_ERROR(frame_.CountRow());
       TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &value));
-      if (!exists) continue;
+      if (!exists) return OkStatus();
       TL_RETURN_IF_ERROR(codec.DecodeValue(value, &row));
       for (size_t i = 0; i < document.size(); ++i) document[i] = row[index.columns[i].position];
       context.RunStep({.work = value.size()}, [&] { matcher.SetDocument(document); });
       context.RunStep({.work = matcher.EstimateMatchWork()}, [&] { matcher.MatchDocument(); });
       TL_RETURN_IF_ERROR(context.TakeError());
-      if (std::ranges::count(matcher.probe_results(), 0) == 0) break;
-    }
+      is_complete = std::ranges::count(matcher.probe_results(), 0) == 0;
+      return is_complete ? StopRows() : OkStatus();
+    });
+    if (!is_complete) TL_RETURN_IF_ERROR(status);
     counts->insert(counts->end(), matcher.probe_results().begin(), matcher.probe_results().end());
     return OkStatus();
   }
@@ -224,9 +270,18 @@ class IndexReader {
     return count;
   }
 
-  StatusOr<RowKeys> ReadRowKeys(const TermSet& terms, bool locks_entries, MemoryCharge& charge) {
+  // In ascending order, without locks.
+  Status VisitDistinctRowKeys(const TermSet& terms, KeyVisitor visit) {
+    const auto produce = [&](KeyVisitor add_key) {
+      return VisitRowKeys(terms, /*locks_entries=*/false, add_key);
+    };
+    return VisitSortedKeys(frame_, ScanDirection::kForward, produce, visit);
+  }
+
+  // Visits the row key of each entry of `terms`.
+  Status VisitRowKeys(const TermSet& terms, bool locks_entries, KeyVisitor visit) {
     const std::string row_prefix = MakeKeyPrefix(scan_.table->GetPrimaryIndex().id);
-    RowKeys keys;
+    std::string row_key;
     for (const uint32_t term : terms) {
       TL_RETURN_IF_ERROR(frame_.CountRow());
       const std::unique_ptr<Cursor> cursor =
@@ -237,13 +292,12 @@ class IndexReader {
       while (cursor->Next()) {
         TL_RETURN_IF_ERROR(frame_.CountRow());
         const std::string_view key = cursor->key();
-        keys.emplace_back(row_prefix).append(key.substr(key.find('\0', row_prefix.size()) + 1));
-        TL_RETURN_IF_ERROR(charge.Add(sizeof(std::string) + keys.back().size()));
+        row_key.assign(row_prefix).append(key.substr(key.find('\0', row_prefix.size()) + 1));
+        TL_RETURN_IF_ERROR(visit(row_key));
       }
       TL_RETURN_IF_ERROR(cursor->status());
     }
-    SortAndDeduplicate(keys);
-    return keys;
+    return OkStatus();
   }
 
   // The document entries are in the order of a hash. So the hash at the end of a sample tells which
@@ -306,15 +360,16 @@ StatusOr<bool> CanUseFulltextIndexes(const plan::Scan& scan, Frame& frame) {
   return true;
 }
 
-StatusOr<std::vector<std::string>> FindFulltextRows(const plan::Scan& scan, bool locks_ranges,
-                                                    Frame& frame, MemoryCharge& charge) {
-  RowKeys keys;
-  for (const plan::FulltextSearch& search : scan.fulltext_searches) {
-    TL_ASSIGN_OR_RETURN(IndexReader index, IndexReader::Open(scan, search, frame));
-    TL_RETURN_IF_ERROR(index.FindRows(locks_ranges, charge, &keys));
-  }
-  SortAndDeduplicate(keys);
-  return keys;
+Status VisitFulltextRows(const plan::Scan& scan, bool locks_ranges, Frame& frame,
+                         KeyVisitor visit) {
+  const auto produce = [&](KeyVisitor add_key) -> Status {
+    for (const plan::FulltextSearch& search : scan.fulltext_searches) {
+      TL_ASSIGN_OR_RETURN(IndexReader index, IndexReader::Open(scan, search, frame));
+      TL_RETURN_IF_ERROR(index.FindRows(locks_ranges, add_key));
+    }
+    return OkStatus();
+  };
+  return VisitSortedKeys(frame, scan.direction, produce, visit);
 }
 
 OperatorPointer MakeDocumentCounter(const plan::Scan& scan) {

@@ -180,10 +180,8 @@ class ScanOperator : public Operator {
     }
 
     Status ReadFulltextRows() {
-      TL_ASSIGN_OR_RETURN(auto keys, FindFulltextRows(node_, scan_.locks_ranges_, frame_, charge_));
-      if (!IsForward()) std::ranges::reverse(keys);
-      for (const std::string& key : keys) TL_RETURN_IF_ERROR(ReadPoint(key));
-      return OkStatus();
+      return VisitFulltextRows(node_, scan_.locks_ranges_, frame_,
+                               [this](std::string_view key) { return ReadPoint(key); });
     }
 
     // Whether ReadRange() has finished the scan through an alternative.
