@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "access/retry_reason.h"
+#include "base/batch_limit.h"
 #include "base/errors.h"
 #include "execution/statement_body.h"
 #include "expression/call_cost.h"
@@ -29,6 +30,7 @@ class QueryBody : public StatementBody {
     StatementResult result;
     // Rows are held back while the statement may have to start again.
     std::vector<Row> held_rows;
+    BatchLimit held_limit(kMaxHeldRowCount);
     size_t held_size = 0;
     const auto send_row = [&](RowView row) {
       ++result.affected_rows;
@@ -36,6 +38,7 @@ class QueryBody : public StatementBody {
     };
     const auto send_held_rows = [&]() -> Status {
       for (const Row& row : std::exchange(held_rows, {})) TL_RETURN_IF_ERROR(send_row(row));
+      held_limit.Reset();
       return OkStatus();
     };
     Status status = root_->Run(frame, [&]() -> Status {
@@ -43,9 +46,10 @@ class QueryBody : public StatementBody {
         if (!held_rows.empty()) TL_RETURN_IF_ERROR(send_held_rows());
         return send_row(frame.slots());
       }
-      held_size += SumHeapSizes(frame.slots(), outputs_);
+      const size_t heap_size = SumHeapSizes(frame.slots(), outputs_);
+      held_size += heap_size;
       const bool has_called = frame.channel()->call_count() != 0;
-      if (held_rows.size() == kMaxHeldRowCount ||
+      if (!held_limit.TryAddRow(heap_size + frame.slots().size_bytes()) ||
           (!has_called && held_size > kMaxUnreservedRowSize)) {
         if (!frame.channel()->TryPreventRestart()) {
           return MakeRetryError(access::RetryReason::kSnapshotConflict,

@@ -16,6 +16,7 @@
 #include "execution/maintenance/key_scan.h"
 #include "execution/statement.h"
 #include "execution/table_codec.h"
+#include "io/long_work.h"
 #include "locking/background_use.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
@@ -129,6 +130,9 @@ Status ExpireRows(const Resources& resources, const catalog::Catalog& catalog,
                                         .session = session.get(),
                                         .sequences = resources.sequences,
                                         .evaluation = &evaluation};
+    // It lets a large cascade spill.
+    io::LongWorkScheduler long_work(resources.environment);
+    context.long_work = &long_work;
     const auto delete_rows = [&](std::span<const std::string> keys) {
       return execution::DeleteRowBatch(context, catalog, target, keys, filter, position);
     };

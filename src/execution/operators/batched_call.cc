@@ -1,5 +1,6 @@
 #include "execution/operators/batched_call.h"
 
+#include "base/batch_limit.h"
 #include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
 
@@ -49,19 +50,41 @@ Status BatchedCall::Lookups::RouteLookups() {
 
 void BatchedCall::Lookups::AddArguments(size_t lookup, std::string_view inputs,
                                         const Targets& targets) {
-  for (const access::Target& target : targets) {
-    ByteWriter writer(&arguments_[target.partition]);
+  const auto append_lookup = [&](std::string* arguments) {
+    ByteWriter writer(arguments);
     writer.WriteVarint(lookup);
     writer.WriteRaw(inputs);
+  };
+  if (targets.size() > 1 && inputs.size() * targets.size() > BatchLimit::GetMaxSize()) {
+    return append_lookup(&split_lookups_.emplace_back(SplitLookup{{}, targets}).arguments);
   }
+  for (const access::Target& target : targets) append_lookup(&arguments_[target.partition]);
 }
 
 Status BatchedCall::Lookups::FetchRows(size_t max_size) {
   TL_RETURN_IF_ERROR(RouteLookups());
   TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
+  if (!arguments_.empty()) TL_RETURN_IF_ERROR(CallTargets(MakeTargets(arguments_), max_size));
+  for (const SplitLookup& lookup : split_lookups_) {
+    for (auto next = lookup.targets.begin(); next != lookup.targets.end();) {
+      Targets targets;
+      BatchLimit limit;
+      for (; next != lookup.targets.end() && limit.TryAddRow(lookup.arguments.size()); ++next)
+        targets.push_back({next->partition, lookup.arguments});
+      TL_RETURN_IF_ERROR(CallTargets(targets, max_size));
+    }
+  }
+  arguments_.clear();
+  split_lookups_.clear();
+  argument_size_ = 0;
+  fetched_count_ = chains_.size();
+  return OkStatus();
+}
+
+Status BatchedCall::Lookups::CallTargets(std::span<const access::Target> targets, size_t max_size) {
   TL_ASSIGN_OR_RETURN(const CallResultPointer result,
-                      owner_.call_.Start(frame_, MakeTargets(arguments_), /*is_last=*/false));
-  TL_RETURN_IF_ERROR(ReadRecords(*result, [&](ByteReader& reader) -> Status {
+                      owner_.call_.Start(frame_, targets, /*is_last=*/false));
+  return ReadRecords(*result, [&](ByteReader& reader) -> Status {
     const std::optional<uint64_t> lookup = ReadRecordHeader(reader, frame_);
     if (!lookup) return OkStatus();
     if (*lookup >= chains_.size()) return MakeMalformedError("row from a leaf");
@@ -70,11 +93,7 @@ Status BatchedCall::Lookups::FetchRows(size_t max_size) {
     chains_.AddRow(*lookup);
     TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
     return rows_.SaveRow();
-  }));
-  arguments_.clear();
-  argument_size_ = 0;
-  fetched_count_ = chains_.size();
-  return OkStatus();
+  });
 }
 
 void BatchedCall::Lookups::TrimResults() {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -41,7 +42,7 @@ class BatchedCall {
     bool IsCallFull() const { return argument_size_ >= kMaxArgumentSize; }
     // Finds the partitions of the pending lookups that need a lookup index for it.
     Status RouteLookups();
-    // Complete only after RouteLookups().
+    // Complete only after RouteLookups(). It omits long inputs that go to several partitions.
     const PartitionArguments& arguments() const { return arguments_; }
 
     // Runs the pending lookups. It overwrites the slots of the outputs. Once GetUsedSize() exceeds
@@ -61,7 +62,14 @@ class BatchedCall {
    private:
     static constexpr size_t kMaxArgumentSize = size_t{1} << 20;
 
+    // A lookup whose inputs exceed one call once they are copied for each target.
+    struct SplitLookup {
+      std::string arguments;
+      Targets targets;
+    };
+
     void AddArguments(size_t lookup, std::string_view inputs, const Targets& targets);
+    Status CallTargets(std::span<const access::Target> targets, size_t max_size);
     size_t GetIndexSize() const { return input_size_ + chains_.GetHeapSize(); }
 
     const BatchedCall& owner_;
@@ -69,6 +77,7 @@ class BatchedCall {
 
     // The pending lookups.
     PartitionArguments arguments_;
+    std::vector<SplitLookup> split_lookups_;
     size_t argument_size_ = 0;  // An upper bound.
     // With Route::lookup: the searches, and the chain and the inputs of each.
     std::optional<PartitionFinder::Batch> partition_searches_;

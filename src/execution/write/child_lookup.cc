@@ -1,12 +1,12 @@
 #include "execution/write/child_lookup.h"
 
 #include <algorithm>
+#include <iterator>
 #include <optional>
 #include <utility>
 
 #include "execution/migrations/legacy_collations.h"
 #include "execution/operator_builder.h"
-#include "execution/row_buffer.h"
 #include "execution/table_codec.h"
 
 namespace twinleaf::execution {
@@ -70,6 +70,17 @@ plan::Route MakeRoute(const IndexCodec& codec, const catalog::ForeignKey& key,
 
 }  // namespace
 
+StatusOr<std::vector<Row>> ChildRows::TakeBatch(BatchLimit& limit) {
+  std::vector<Row> batch;
+  for (; next_index_ < size(); ++next_index_) {
+    if (buffer_ != nullptr) TL_RETURN_IF_ERROR(buffer_->rows.RestoreRow(next_index_));
+    const std::span<Value> row = buffer_ != nullptr ? buffer_->row : rows_[next_index_];
+    if (!limit.TryAddRow(GetRowSize(row))) break;
+    batch.emplace_back(std::make_move_iterator(row.begin()), std::make_move_iterator(row.end()));
+  }
+  return batch;
+}
+
 StatusOr<std::unique_ptr<const ChildLookup>> ChildLookup::Create(
     const catalog::TablePointer& child, const catalog::ForeignKey& foreign_key,
     std::vector<DataType> key_types, bool is_probe) {
@@ -121,17 +132,13 @@ StatusOr<std::unique_ptr<const ChildLookup>> ChildLookup::Create(
   return lookup;
 }
 
-StatusOr<std::vector<Row>> ChildLookup::FindRows(RowView key, Frame& frame,
-                                                 MemoryCharge& charge) const {
-  Frame lookup_frame(layout_, *frame.statement(), *frame.channel(), /*is_single_call=*/false);
-  std::ranges::copy(key, lookup_frame.slots().begin());
-  const RowView row = lookup_frame.slots().subspan(key.size());
-  std::vector<Row> rows;
-  TL_RETURN_IF_ERROR(root_->Run(lookup_frame, [&] {
-    rows.emplace_back(row.begin(), row.end());
-    return charge.Add(GetRowSize(row));
-  }));
-  return rows;
+StatusOr<ChildRows> ChildLookup::FindRows(RowView key, Frame& frame) const {
+  ChildRows children;
+  children.buffer_ = std::make_unique<ChildRows::Buffer>(layout_, frame, remote_.outputs);
+  ChildRows::Buffer& buffer = *children.buffer_;
+  std::ranges::copy(key, buffer.frame.slots().begin());
+  TL_RETURN_IF_ERROR(root_->Run(buffer.frame, [&] { return buffer.rows.SaveRow(); }));
+  return children;
 }
 
 StatusOr<std::vector<std::vector<Row>>> ChildLookup::FindRowsOfKeys(std::span<const Row> keys,

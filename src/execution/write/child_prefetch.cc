@@ -63,13 +63,24 @@ Status ChildPrefetch::PrefetchChildren(const ChildLink& link, std::span<const Ro
   if (link.key->on_delete != catalog::ReferentialAction::kCascade || link.child->children.empty()) {
     return OkStatus();
   }
+  return LockAndPrefetchDescendants(*link.child, children, depth + 1);
+}
+
+Status ChildPrefetch::LockAndPrefetchDescendants(const WritableTable& table,
+                                                 std::span<const Row> locators, int depth) {
   std::vector<Row> parents;
-  for (Row& child : children) {
+  Row row;
+  for (const Row& locator : locators) {
     TL_RETURN_IF_ERROR(frame_.CountRow());
-    TL_ASSIGN_OR_RETURN(const bool exists, writer.LockRow(child, entries_, &child));
-    if (exists) parents.push_back(std::move(child));
+    TL_ASSIGN_OR_RETURN(const bool exists, table.writer.LockRow(locator, entries_, &row));
+    if (!exists) continue;
+    // A row can be much larger than its locator, so only its referenced columns are kept.
+    Row& parent = parents.emplace_back(row.size());
+    for (const ChildLink& link : table.children) {
+      for (const uint32_t position : link.parent_columns) parent[position] = row[position];
+    }
   }
-  return PrefetchDescendants(*link.child, parents, depth + 1);
+  return PrefetchDescendants(table, parents, depth);
 }
 
 std::optional<std::vector<Row>> ChildPrefetch::TakeChildren(const ChildLink& link, RowView key) {

@@ -21,7 +21,7 @@ namespace twinleaf::execution {
 // no child to any parent, and the locks keep other transactions from doing so.
 class ChildPrefetch {
  public:
-  // The rows of one call of PrefetchDescendants().
+  // The most rows of one call of PrefetchDescendants().
   static constexpr size_t kParentCount = 256;
 
   ChildPrefetch(Frame& frame, EntryWriter& entries)
@@ -29,6 +29,10 @@ class ChildPrefetch {
 
   // `rows` of `table` are locked exclusively. It leaves out what does not fit in memory.
   Status PrefetchDescendants(const WritableTable& table, std::span<const Row> rows, int depth = 0);
+
+  // The same for the current state of the rows that `locators` identify, which it locks.
+  Status LockAndPrefetchDescendants(const WritableTable& table, std::span<const Row> locators,
+                                    int depth = 0);
 
   // Returns what ChildLookup::FindRows() would have returned at the time of the prefetch, once. The
   // statement may have deleted or changed those rows since. Returns nothing for an unknown key.

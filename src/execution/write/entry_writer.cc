@@ -26,6 +26,10 @@ constexpr size_t kMaxBatchSize = size_t{4} << 20;
 // Their key change records are encoded without a yield.
 constexpr size_t kMaxPendingMoveSize = 256 << 10;
 constexpr size_t kMutationsPerYield = 256;
+// From this size on, the output can move to a spill file after each read.
+constexpr size_t kMinFlushedOutputSize = size_t{16} << 10;
+// The row counts of the prefetches limit the memory of shorter values.
+constexpr size_t kMinChargedValueSize = size_t{4} << 10;
 // A write of one row has fewer mutations than this, and announces nothing.
 constexpr size_t kFirstAnnouncedMutation = 5;
 // After this many moves of a row, its entry is locked first.
@@ -125,7 +129,9 @@ class MutationProgram : public access::LoadedProgram {
       } else if (!is_accepted) {
         return MakeError(errors::kMutationRejected, "{} {}", partition.GetPartitionId(), offset);
       }
-      if (count % kMutationsPerYield == 0) TL_RETURN_IF_ERROR(context.FlushOutputIfFull());
+      if (count % kMutationsPerYield == 0 ||
+          (IsRead(mutation) && context.GetOutput().size() >= kMinFlushedOutputSize))
+        TL_RETURN_IF_ERROR(context.FlushOutputIfFull());
     }
     return OkStatus();
   }
@@ -185,6 +191,8 @@ ProgramPointer MakeMutationProgram(std::vector<access::TableVersion> tables,
 Status RemoteEntryWriter::Apply(PartitionId partition, const Mutation& mutation,
                                 const Constraint& constraint) {
   if (mutation.kind < Kind::kLockAndGet) moved_rows_.HandleWrite(partition, mutation.key);
+  if (IsRead(mutation) && !prefetch_reads_.empty())
+    prefetch_reads_.erase(MakeAddress(partition, mutation.key));
   if (held_charge_ == nullptr || IsRead(mutation))
     return AddToBatch(partition, mutation, constraint);
   if (mutation.kind < Kind::kLockAndGet && mutation.kind != Kind::kDeleteIfEqual) {
@@ -301,18 +309,24 @@ Status RemoteEntryWriter::RunOrUndo(absl::FunctionRef<Status()> write, ErrorCode
   copy_batch_.clear();
   batch_size_ = 0;
   known_entries_.clear();
+  known_value_limit_.Reset();
+  prefetch_reads_.clear();
   TL_RETURN_IF_ERROR(channel_.session().RollbackToSavepoint(savepoint));
   return status;
 }
 
 Status RemoteEntryWriter::AddToPrefetch(const IndexCodec& codec, RowView row) {
   codec.EncodeKey(row, &key_buffer());
-  if (known_entries_.contains(MakeAddress(Locate(codec, row), key_buffer()))) return OkStatus();
+  const PartitionId partition = Locate(codec, row);
+  EntryAddress address = MakeAddress(partition, key_buffer());
+  if (known_entries_.contains(address)) return OkStatus();
   if (codec.index().is_global && !codec.index().shadow) {
-    LockRowOfEntry(codec, Locate(codec, row), key_buffer(), LockMode::kExclusive);
+    LockRowOfEntry(codec, partition, key_buffer(), LockMode::kExclusive);
     return OkStatus();
   }
-  return Apply(Locate(codec, row), MakeRead(key_buffer(), LockMode::kExclusive), {});
+  TL_RETURN_IF_ERROR(Apply(partition, MakeRead(key_buffer(), LockMode::kExclusive), {}));
+  prefetch_reads_.insert(std::move(address));
+  return OkStatus();
 }
 
 Status RemoteEntryWriter::PrefetchEntries(const IndexCodec& codec, std::span<const Row> rows) {
@@ -330,6 +344,10 @@ Status RemoteEntryWriter::Prefetch() {
   return batch_.empty() ? OkStatus() : SendBatch(/*is_last=*/false);
 }
 
+bool RemoteEntryWriter::TryChargeKnownValue(std::string_view value) {
+  return value.size() < kMinChargedValueSize || known_value_limit_.TryAddRow(value.size());
+}
+
 void RemoteEntryWriter::UpdateKnownEntry(PartitionId partition, const Mutation& mutation) {
   const auto entry = known_entries_.find(MakeAddress(partition, mutation.key));
   if (entry == known_entries_.end()) return;
@@ -337,7 +355,13 @@ void RemoteEntryWriter::UpdateKnownEntry(PartitionId partition, const Mutation& 
     case Kind::kPut:
     case Kind::kInsert:
     case Kind::kInsertOrMatch:
-      entry->second = mutation.value;
+      // A leaf does not have a held write yet.
+      if (HoldsWrites() || (entry->second && entry->second->capacity() >= mutation.value.size()) ||
+          TryChargeKnownValue(mutation.value)) {
+        entry->second = mutation.value;
+      } else {
+        known_entries_.erase(entry);
+      }
       break;
     case Kind::kDeleteIfEqual:
       if (entry->second == mutation.value) entry->second.reset();
@@ -427,10 +451,13 @@ Status RemoteEntryWriter::SendBatch(bool is_last) {
   batch_.clear();
   batch_size_ = copy_batch_.size();
   if (is_last) return OkStatus();
-  return ReadRecords(*result, [this](ByteReader& reader) {
+  const auto prefetch_reads = std::exchange(prefetch_reads_, {});
+  return ReadRecords(*result, [&](ByteReader& reader) {
     const auto partition = static_cast<PartitionId>(reader.ReadVarint());
-    std::optional<std::string>& value = known_entries_[MakeAddress(partition, reader.ReadString())];
-    value = reader.ReadBool() ? std::optional(reader.ReadString()) : std::nullopt;
+    EntryAddress address = MakeAddress(partition, reader.ReadString());
+    const auto value = reader.ReadBool() ? std::optional(reader.ReadString()) : std::nullopt;
+    if (!value || !prefetch_reads.contains(address) || TryChargeKnownValue(*value))
+      known_entries_[std::move(address)] = value;
     return OkStatus();
   });
 }

@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_WRITE_ENTRY_WRITER_H_
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "access/program.h"
+#include "base/batch_limit.h"
 #include "base/status.h"
 #include "execution/call_channel.h"
 #include "execution/memory_budget.h"
@@ -99,8 +101,8 @@ class EntryWriter {
   // Makes all mutations visible to later calls of the statement.
   virtual Status Flush() = 0;
 
-  // Lets LockAndGet() answer for the entries of `rows` without further calls. It may lock them
-  // exclusively.
+  // Lets LockAndGet() answer for the entries of `rows` without further calls, as far as they fit in
+  // one BatchLimit. It may lock them exclusively.
   virtual Status PrefetchEntries(const IndexCodec& /*codec*/, std::span<const Row> /*rows*/) {
     return OkStatus();
   }
@@ -196,10 +198,13 @@ class RemoteEntryWriter final : public EntryWriter {
 
   // Adds the entry of `row` to those that the next Prefetch() locks exclusively and reads.
   Status AddToPrefetch(const IndexCodec& codec, RowView row);
-  // Takes one call. LockAndGet() then answers for those entries without any.
+  // Takes one call. LockAndGet() then answers for those entries without any, as far as they fit in
+  // one BatchLimit.
   Status Prefetch();
   void DiscardPrefetchedEntries() override {
-    if (held_writes_.empty()) known_entries_.clear();
+    if (!held_writes_.empty()) return;
+    known_entries_.clear();
+    known_value_limit_.Reset();
   }
 
   // From now on only Flush() and Finish() send writes, so other calls of the statement do not see
@@ -242,6 +247,8 @@ class RemoteEntryWriter final : public EntryWriter {
 
   // Records the entries, which no other transaction can then change, in `known_entries_`.
   Status LockRows(RowSearches searches, access::LockMode mode);
+  // Returns whether there is memory for `value` in an entry that can also be read again.
+  bool TryChargeKnownValue(std::string_view value);
   void UpdateKnownEntry(PartitionId partition, const Mutation& mutation);
   // Records the results of the batch's reads in `known_entries_`.
   Status SendBatch(bool is_last);
@@ -268,6 +275,9 @@ class RemoteEntryWriter final : public EntryWriter {
   MovedRowTracker moved_rows_;
   // Locked entries as the statement's mutations leave them. An absent entry has no value.
   absl::flat_hash_map<EntryAddress, std::optional<std::string>> known_entries_;
+  BatchLimit known_value_limit_;
+  // The reads of the batch whose results need not become known entries.
+  absl::flat_hash_set<EntryAddress> prefetch_reads_;
 };
 
 }  // namespace twinleaf::execution

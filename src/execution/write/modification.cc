@@ -8,21 +8,25 @@
 #include <set>
 #include <string>
 
+#include "base/batch_limit.h"
 #include "execution/row_buffer.h"
 #include "execution/row_sorter.h"
 
 namespace twinleaf::execution {
 namespace {
 
-// Returns the rows of `table` in the source rows from `begin` to `end`, exclusive.
-StatusOr<std::vector<Row>> LoadRows(RowBuffer& source_rows, size_t begin, size_t end,
-                                    const WritableTable& table, TargetWriter& writer) {
+// Returns the rows of `table` in the source rows from `*next_index` on that fit in `limit`, and
+// advances `*next_index` past them.
+StatusOr<std::vector<Row>> LoadRows(RowBuffer& source_rows, const WritableTable& table,
+                                    TargetWriter& writer, BatchLimit& limit, size_t* next_index) {
   const uint32_t key_position = table.writer.table().GetPrimaryIndex().columns.front().position;
   std::vector<Row> rows;
-  for (size_t index = begin; index < end; ++index) {
-    TL_RETURN_IF_ERROR(source_rows.RestoreRow(index));
+  for (; *next_index < source_rows.size(); ++*next_index) {
+    TL_RETURN_IF_ERROR(source_rows.RestoreRow(*next_index));
+    Row row = writer.LoadRow();
+    if (!limit.TryAddRow(GetRowSize(row))) break;
     // An outer join can have found no row.
-    if (Row row = writer.LoadRow(); !row[key_position].is_null()) rows.push_back(std::move(row));
+    if (!row[key_position].is_null()) rows.push_back(std::move(row));
   }
   return rows;
 }
@@ -130,10 +134,10 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
                         counts);
     Row row = writer.LoadRow();
     if (prefetches_children && source_row >= prefetched_row_count) {
-      prefetched_row_count = std::min(source_row + ChildPrefetch::kParentCount, source_rows.size());
-      TL_ASSIGN_OR_RETURN(
-          const std::vector<Row> rows,
-          LoadRows(source_rows, source_row, prefetched_row_count, *tables_[0], writer));
+      prefetched_row_count = source_row;
+      BatchLimit limit(ChildPrefetch::kParentCount);
+      TL_ASSIGN_OR_RETURN(const std::vector<Row> rows,
+                          LoadRows(source_rows, *tables_[0], writer, limit, &prefetched_row_count));
       entries.DiscardPrefetchedEntries();
       if (tables_[0]->is_cascade_target) {
         TL_RETURN_IF_ERROR(entries.PrefetchEntries(tables_[0]->writer.codecs().front(), rows));

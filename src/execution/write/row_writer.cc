@@ -325,9 +325,8 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     if (const auto rows = TakePrefetchedChildren(link, old_key, new_row); rows && rows->empty())
       continue;
     TL_RETURN_IF_ERROR(entries_.Flush());
-    MemoryCharge charge(frame_.memory());
-    TL_ASSIGN_OR_RETURN(const std::vector<Row> rows, link.probe->FindRows(old_key, frame_, charge));
-    if (rows.empty()) continue;
+    TL_ASSIGN_OR_RETURN(const ChildRows rows, link.probe->FindRows(old_key, frame_));
+    if (rows.size() == 0) continue;
     if (is_before_write && !new_row.empty())
       TL_RETURN_IF_ERROR(CheckEarlierIndexes(table, link, old_row, new_row, entries_));
     return make_error();
@@ -342,26 +341,19 @@ std::optional<std::vector<Row>> RowWriter::TakePrefetchedChildren(const ChildLin
   return prefetch_->TakeChildren(link, old_key);
 }
 
-Status RowWriter::PrefetchRows(const ChildLink& link, std::span<Row> rows,
-                               ChildPrefetch* prefetch) {
-  const TableWriter& writer = link.child->writer;
-  TL_RETURN_IF_ERROR(entries_.PrefetchEntries(writer.codecs().front(), rows));
-  if (prefetch == nullptr) return OkStatus();
-  for (Row& row : rows) TL_RETURN_IF_ERROR(writer.LockRow(row, entries_, &row).status());
-  return prefetch->PrefetchDescendants(*link.child, rows);
+StatusOr<ChildRows> RowWriter::FindChildren(const ChildLink& link, RowView old_key,
+                                            std::optional<std::vector<Row>> prefetched_rows) {
+  if (prefetched_rows) return ChildRows(*std::move(prefetched_rows));
+  TL_RETURN_IF_ERROR(entries_.Flush());
+  return link.lookup->FindRows(old_key, frame_);
 }
 
 Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, RowView old_key,
                           RowView new_row) {
-  MemoryCharge charge(frame_.memory());
-  std::optional<std::vector<Row>> found_rows = TakePrefetchedChildren(link, old_key, new_row);
-  const bool is_prefetched = found_rows.has_value();
-  if (!is_prefetched) {
-    TL_RETURN_IF_ERROR(entries_.Flush());
-    TL_ASSIGN_OR_RETURN(found_rows, link.lookup->FindRows(old_key, frame_, charge));
-  }
-  std::vector<Row> rows = std::move(found_rows).value_or(std::vector<Row>());
-  if (rows.empty()) return OkStatus();
+  std::optional<std::vector<Row>> prefetched_rows = TakePrefetchedChildren(link, old_key, new_row);
+  const bool is_prefetched = prefetched_rows.has_value();
+  TL_ASSIGN_OR_RETURN(ChildRows rows, FindChildren(link, old_key, std::move(prefetched_rows)));
+  if (rows.size() == 0) return OkStatus();
   if (cascade_depth_ + 1 >= kMaxCascadeDepth) {
     return MakeError(errors::kCascadeTooDeep,
                      "Foreign key cascade delete/update exceeds max depth of {}.",
@@ -394,16 +386,25 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
   std::optional<ChildPrefetch> prefetch;
   const absl::Cleanup restore_prefetch = [this, outer = prefetch_] { prefetch_ = outer; };
   ++cascade_depth_;
-  for (Row& row : rows) {
+  BatchLimit limit(ChildPrefetch::kParentCount);
+  std::vector<Row> batch;
+  for (size_t index = 0, batch_index = 0; index < rows.size(); ++index, ++batch_index) {
     TL_RETURN_IF_ERROR(frame_.CountRow());
-    if (const size_t index = &row - rows.data();
-        (rereads_rows || prefetches_children) && index % ChildPrefetch::kParentCount == 0) {
-      if (!is_prefetched) entries_.DiscardPrefetchedEntries();
-      if (prefetches_children) prefetch_ = &prefetch.emplace(frame_, entries_);
-      TL_RETURN_IF_ERROR(
-          PrefetchRows(link, {&row, std::min(ChildPrefetch::kParentCount, rows.size() - index)},
-                       prefetches_children ? prefetch_ : nullptr));
+    if (batch_index == batch.size()) {
+      batch_index = 0;
+      limit.Reset();
+      TL_ASSIGN_OR_RETURN(batch, rows.TakeBatch(limit));
+      if (rereads_rows || prefetches_children) {
+        if (!is_prefetched) entries_.DiscardPrefetchedEntries();
+        TL_RETURN_IF_ERROR(entries_.PrefetchEntries(child.writer.codecs().front(), batch));
+      }
+      if (prefetches_children) {
+        prefetch_ = &prefetch.emplace(frame_, entries_);
+        TL_RETURN_IF_ERROR(prefetch_->LockAndPrefetchDescendants(child, batch));
+      }
     }
+    // It leaves the batch, because it can grow from a locator to a whole row.
+    Row row = std::move(batch[batch_index]);
     if (rereads_rows) {
       TL_ASSIGN_OR_RETURN(const bool exists, child.writer.LockRow(row, entries_, &row));
       // Another key can have set a column of this one to NULL.

@@ -70,9 +70,9 @@ class RowWriter {
   // Returns ChildPrefetch::TakeChildren() for a deletion, in which `new_row` is empty.
   std::optional<std::vector<Row>> TakePrefetchedChildren(const ChildLink& link, RowView old_key,
                                                          RowView new_row);
-  // Prepares the actions on `rows`, which `link` has found. `prefetch` gets their descendants if it
-  // is not null.
-  Status PrefetchRows(const ChildLink& link, std::span<Row> rows, ChildPrefetch* prefetch);
+  // Returns `prefetched_rows`, or else looks the children up.
+  StatusOr<ChildRows> FindChildren(const ChildLink& link, RowView old_key,
+                                   std::optional<std::vector<Row>> prefetched_rows);
 
   Frame& frame_;
   EntryWriter& entries_;

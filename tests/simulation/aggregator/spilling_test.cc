@@ -97,6 +97,83 @@ TEST_F(SpillingTest, WritesKeepIndexesAndForeignKeys) {
   EXPECT_EQ(CountRemainingFiles(), 0);
 }
 
+TEST_F(SpillingTest, CascadesOfOneParentSpill) {
+  ASSERT_EQ(Query("CREATE TABLE child (id INT PRIMARY KEY, t_id INT, note BLOB, LOCAL KEY (t_id), "
+                  "FOREIGN KEY (t_id) REFERENCES t (id) ON DELETE CASCADE ON UPDATE CASCADE)"),
+            "OK");
+  ASSERT_EQ(Query("CREATE TABLE grandchild (id INT PRIMARY KEY, child_id INT, FOREIGN KEY "
+                  "(child_id) REFERENCES child (id) ON DELETE SET NULL)"),
+            "OK");
+  ASSERT_THAT(Query("INSERT INTO child SELECT id, id = 7, REPEAT(note, 4) FROM t"),
+              testing::StartsWith("OK 1600"));
+  ASSERT_THAT(Query("INSERT INTO grandchild SELECT id, id FROM t"), testing::StartsWith("OK 1600"));
+  SetMemoryBudget(4 * kSmallBudget);
+  EXPECT_THAT(Query("UPDATE t SET id = -1 WHERE id = 0"), testing::StartsWith("OK 1"));
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(LENGTH(note)) FROM child WHERE t_id = -1"),
+            "1599,19188000");
+  EXPECT_EQ(Query("DELETE FROM t WHERE id = -1"), "OK 1");
+  EXPECT_EQ(Query("SELECT id FROM child"), "7");
+  EXPECT_EQ(Query("SELECT id FROM grandchild WHERE child_id IS NOT NULL"), "7");
+  EXPECT_EQ(CountRemainingFiles(), 0);
+}
+
+TEST_F(SpillingTest, CascadeOfAnExpiredRowSpills) {
+  ASSERT_EQ(
+      Query("CREATE TABLE parent (id INT PRIMARY KEY, time DATETIME) TTL = time + INTERVAL 1 DAY"),
+      "OK");
+  ASSERT_EQ(Query("CREATE TABLE child (id INT PRIMARY KEY, parent_id INT, note BLOB, LOCAL KEY "
+                  "(parent_id), FOREIGN KEY (parent_id) REFERENCES parent (id) ON DELETE CASCADE)"),
+            "OK");
+  ASSERT_EQ(Query("INSERT INTO parent VALUES (1, NULL)"), "OK 1");
+  ASSERT_THAT(Query("INSERT INTO child SELECT id, 1, REPEAT(note, 4) FROM t"),
+              testing::StartsWith("OK 1600"));
+  SetMemoryBudget(4 * kSmallBudget);
+  ASSERT_THAT(Query("UPDATE parent SET time = NOW() - INTERVAL 2 DAY"),
+              testing::StartsWith("OK 1"));
+  simulator_.RunFor(60s);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM child"), "0");
+}
+
+TEST_F(SpillingTest, KeysOfAFrequentWordSpill) {
+  ASSERT_EQ(
+      Query("CREATE TABLE pages (site INT, url VARBINARY(3000), body TEXT, PRIMARY KEY (site, "
+            "url), SHARD KEY (site), FULLTEXT (body))"),
+      "OK");
+  ASSERT_THAT(Query("INSERT INTO pages SELECT 1, RPAD(LPAD(id, 4, '0'), 3000, 'x'), IF(id % 4, "
+                    "'red apple', 'green apple') FROM t"),
+              testing::StartsWith("OK 1600"));
+  simulator_.RunFor(5s);
+  SetMemoryBudget(kSmallBudget / 2);
+  const auto search = [&](const std::string& words, const std::string& output,
+                          const std::string& order = "") {
+    return Query("SELECT " + output + " FROM pages WHERE site = 1 AND MATCH (body) AGAINST ('" +
+                 words + "' IN BOOLEAN MODE) " + order);
+  };
+  EXPECT_EQ(search("apple red", "COUNT(*)"), "1600");
+  EXPECT_EQ(search("+apple +red", "COUNT(*)"), "1200");
+  EXPECT_EQ(search("green", "LEFT(url, 4)", "ORDER BY url DESC LIMIT 1"), "1596");
+  EXPECT_EQ(search("red", "LEFT(url, 4)", "ORDER BY url LIMIT 1"), "0001");
+  EXPECT_EQ(CountRemainingFiles(), 0);
+}
+
+TEST_F(SpillingTest, TransactionReadsManyRowsThatItHasUpdatedAfterAnother) {
+  ASSERT_EQ(Query("CREATE TABLE orders (id INT PRIMARY KEY, customer INT, n INT, note BLOB, SHARD "
+                  "KEY (customer))"),
+            "OK");
+  ASSERT_THAT(Query("INSERT INTO orders SELECT id, a, 0, REPEAT(note, 4) FROM t"),
+              testing::StartsWith("OK 1600"));
+  ASSERT_EQ(Query("START TRANSACTION WITH CONSISTENT SNAPSHOT"), "OK");
+  const auto other = ConnectAs(1, "root");
+  ASSERT_THAT(other->Query("UPDATE orders SET n = 1, customer = customer + (id < 8)"),
+              testing::StartsWith("OK 1600"));
+  ASSERT_THAT(Query("UPDATE orders SET n = 2, customer = customer - (id < 4)"),
+              testing::StartsWith("OK 1600"));
+  SetMemoryBudget(GetReservedMemory() + 2 * kSmallBudget);
+  EXPECT_EQ(Query("SELECT n FROM orders WHERE customer = 200 AND id = 10"), "2");
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(n), SUM(customer - a) FROM orders JOIN t USING (id)"),
+            "1600,3200,4");
+}
+
 TEST_F(SpillingTest, FullDiskFailsOnlyTheStatement) {
   SetMemoryBudget(kSmallBudget);
   aggregators_.cluster().GetAggregator(0).host().disk().SetNearlyFull(true);
