@@ -123,7 +123,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
 - [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
 - [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
-- [A large cascade must fit in memory (open)](bugs/open/cascade-does-not-spill.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
@@ -133,7 +132,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
 - [A failing disk gives a spilled transaction an error that is not retryable (open)](bugs/open/failed-disk-error-is-not-retryable.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
-- [A search for a frequent word gets error 1041 (open)](bugs/open/frequent-word-exceeds-memory.md)
 - [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
 - [A read of gtid_executed ignores KILL (open)](bugs/open/gtid-executed-ignores-kill.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
@@ -284,6 +282,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One JSON document took each aggregator past its memory limit](bugs/fixed/limits/binary-log-parses-large-document.md)
 - [The binary log stopped at a transaction that exceeded the aggregator's memory](bugs/fixed/limits/binary-log-stops-at-large-transaction.md)
 - [A bulk update ended the young snapshots of all tables](bugs/fixed/limits/bulk-update-ends-snapshots.md)
+- [A large cascade had to fit in memory](bugs/fixed/limits/cascade-does-not-spill.md)
 - [A catalog of many megabytes exceeded a small memory limit](bugs/fixed/limits/catalog-memory.md)
 - [A burst of wide commits caused failovers](bugs/fixed/limits/commit-burst-causes-failover.md)
 - [Commits were refused or stuck at the fiber limit](bugs/fixed/limits/commits-refused-at-fiber-limit.md)
@@ -291,6 +290,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A full epoll set aborted the node](bugs/fixed/limits/epoll-limit.md)
 - [A failed large statement kept its memory](bugs/fixed/limits/failed-statement-keeps-memory.md)
 - [Waiting transactions aborted both leaves](bugs/fixed/limits/fiber-limit.md)
+- [A search for a frequent word got error 1041](bugs/fixed/limits/frequent-word-exceeds-memory.md)
 - [One full-text search failed both leaves of a pair](bugs/fixed/limits/fulltext-search-blocked-the-event-loop.md)
 - [Writing or indexing a long text caused failovers](bugs/fixed/limits/fulltext-write-blocked-the-event-loop.md)
 - [One function call exhausted a node's memory](bugs/fixed/limits/function-memory.md)
@@ -300,6 +300,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Identifiers had no length limit](bugs/fixed/limits/identifier-memory.md)
 - [Idle transactions got short ones refused, and their rollback stalled leaves](bugs/fixed/limits/idle-transactions-fill-reserve.md)
 - [JSON_ARRAYAGG exceeded the memory limit](bugs/fixed/limits/json-aggregate-memory.md)
+- [The columns of a JSON_TABLE row were not charged](bugs/fixed/limits/json-table-row-was-not-charged.md)
 - [A scan hung at a row over 512 KiB](bugs/fixed/limits/large-row-scan-hangs.md)
 - [Concurrent loads exceeded the memory limit](bugs/fixed/limits/load-memory.md)
 - [A lack of kernel memory at a log write ended the node](bugs/fixed/limits/log-write-without-kernel-memory.md)
@@ -319,8 +320,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The state of idle connections was not counted](bugs/fixed/limits/session-state-memory.md)
 - [Lookups in an old snapshot blocked the event loop](bugs/fixed/limits/snapshot-fills-stall-leaf.md)
 - [The history for REPEATABLE READ snapshots had no limit in bytes](bugs/fixed/limits/snapshot-history-memory.md)
+- [The batches of statements were limited by counts](bugs/fixed/limits/statement-batches-ignored-row-sizes.md)
 - [An overloaded leaf never shed multi-row writes](bugs/fixed/limits/survivor-never-sheds-writes.md)
 - [Table files took the descriptors that the log needs](bugs/fixed/limits/table-files-exhaust-descriptors.md)
+- [The members and texts of temporary tables were not charged](bugs/fixed/limits/temporary-table-members-were-not-charged.md)
 - [Unread results of many leaves exceeded the memory limit](bugs/fixed/limits/unread-fan-out-memory.md)
 - [An update of 18 MB exceeded a budget of 32 MiB](bugs/fixed/limits/update-holds-rows-three-times.md)
 - [The expressions of a materialized view ignored the memory limit and blocked the event loop](bugs/fixed/limits/view-expressions-ran-without-a-host.md)
