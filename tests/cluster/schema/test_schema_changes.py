@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 import pytest
-from pymysql.constants import ER
 
 from tests.cluster.harness import (
     RETRYABLE_ERROR,
@@ -19,7 +18,6 @@ from tests.cluster.harness import (
     query,
     wait_until,
 )
-from tests.cluster.recovery.test_multiple_failures import get_error_number
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=30", "--duration=600")

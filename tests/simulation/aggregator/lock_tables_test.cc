@@ -232,8 +232,9 @@ TEST_F(LockTablesTest, AWaitingWriteLockBlocksLaterReadLocks) {
 TEST_F(LockTablesTest, RefusesAnAliasThatWasNotLocked) {
   ExecuteAll(*client_, {"LOCK TABLES items READ"});
   EXPECT_THAT(Query("SELECT 1 FROM items AS other_name"), IsError(1100));
-  ExecuteAll(*client_, {"LOCK TABLES items AS a READ, items AS b WRITE",
-                        "DO (SELECT COUNT(*) FROM items a, items B)", "DELETE FROM items AS b WHERE FALSE"});
+  ExecuteAll(*client_,
+             {"LOCK TABLES items AS a READ, items AS b WRITE",
+              "DO (SELECT COUNT(*) FROM items a, items B)", "DELETE FROM items AS b WHERE FALSE"});
   EXPECT_THAT(Query("SELECT 1 FROM items"), IsError(1100));
   EXPECT_THAT(Query("DELETE FROM items AS a"), IsError(1099));
 }
