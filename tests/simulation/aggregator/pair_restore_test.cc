@@ -47,7 +47,7 @@ class PairRestoreTest : public LogArchiveFixture {
 
   // Only a reader of the whole inventory needs that stream.
   void AddUnreadableStream() {
-    const std::string object_path = ListArchiveFiles("/log-").front();
+    const std::string object_path = ListArchiveFiles("/log/log-").front();
     const std::string stream_path =
         object_path.substr(0, object_path.rfind('-')) + "-0000000000000001";
     ASSERT_EQ(bucket_->CreateDirectories(stream_path), OkStatus());
