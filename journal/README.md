@@ -442,6 +442,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A cancelled takeover makes a solo leaf commit without its witnesses](bugs/fixed/replication/cancelled-takeover-leaves-gap.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
 - [A channel changed some logged values](bugs/fixed/replication/channel-changes-logged-values.md)
+- [A channel converted a BIT column to other text than its source](bugs/fixed/replication/channel-converts-bits-to-digits.md)
 - [A channel deleted the row with the other sign of zero](bugs/fixed/replication/channel-deletes-zero-of-other-sign.md)
 - [A channel from MySQL diverged without an error](bugs/fixed/replication/channel-diverges-from-mysql.md)
 - [A channel dropped another foreign key than its source](bugs/fixed/replication/channel-drops-key-of-other-name.md)

@@ -9,6 +9,12 @@
 
 namespace twinleaf::binlog {
 
+// Returns whether `kind` is one of the TEXT and BLOB types.
+inline bool IsTextOrBlob(sql::TypeName::Kind kind) {
+  using enum sql::TypeName::Kind;
+  return (kind >= kTinyText && kind <= kLongText) || (kind >= kTinyBlob && kind <= kLongBlob);
+}
+
 // Fails with error 1235 unless `change` gives the same definitions and values as at the source.
 // Each setting of its session must be applied by FormatSettings(), or be known not to affect it.
 // `tokens` are those of `change`, in lower case.

@@ -179,10 +179,7 @@ std::vector<const sql::ColumnDefinition*> ListEmptyDefaults(const sql::DdlStatem
 Status RemoveIgnoredDefaults(const sql::DdlStatement& change, sql::Dialect dialect,
                              std::string& text) {
   const auto is_ignored = [](const sql::ColumnDefinition* column) {
-    using enum sql::TypeName::Kind;
-    const sql::TypeName::Kind kind = column->type.kind;
-    return (kind >= kTinyText && kind <= kLongText) || (kind >= kTinyBlob && kind <= kLongBlob) ||
-           kind == kJson;
+    return IsTextOrBlob(column->type.kind) || column->type.kind == sql::TypeName::Kind::kJson;
   };
   const std::vector<const sql::ColumnDefinition*> columns = ListEmptyDefaults(change);
   if (std::ranges::none_of(columns, is_ignored)) return OkStatus();

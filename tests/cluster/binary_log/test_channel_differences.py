@@ -80,6 +80,12 @@ def test_schema_change_that_its_settings_do_not_affect_is_applied(source, connec
     assert_equal_rows(source, connection, database)
 
 
+def test_conversion_of_bits_to_a_blob_stops_the_channel(source, connection):
+    run_statements(source, "CREATE TABLE t (flags BIT(8))", "INSERT INTO t VALUES (49)")
+    query(source, "ALTER TABLE t MODIFY flags BLOB")
+    assert "from BIT" in wait_for_channel_error(connection, source)
+
+
 def test_system_time_zone_without_a_fixed_offset_stops_a_conversion(start_cluster, monkeypatch):
     cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
     monkeypatch.setenv("TZ", "CET-1CEST,M3.5.0,M10.5.0/3")
