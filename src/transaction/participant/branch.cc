@@ -156,6 +156,7 @@ void Branch::UndoCalls(uint64_t first_call_number) {
 void Branch::RevokeLocks(uint64_t first_call_number) {
   if (lock_savepoint_call_number == 0 || lock_savepoint_call_number < first_call_number) return;
   lock_savepoint_call_number = 0;
+  before_images.clear();
   if (state_ == State::kIdle) partition->locks().RollBackLocks(*this, lock_savepoint);
 }
 
@@ -230,6 +231,8 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
   if (branch.size > options_->max_small_branch_size && branch.interruption.ok()) [[unlikely]] {
     branch.DiscardUndoLog(*long_work_);
     long_work_->DestroyInBackground(std::move(branch.writes));
+    if (!branch.before_images.empty())
+      long_work_->DestroyInBackground(std::exchange(branch.before_images, {}));
   }
   branches_.erase(std::pair(branch.id, branch.partition->id()));
 }
@@ -302,6 +305,8 @@ void BranchTable::ReleaseSpilledMemory(Branch& branch) {
   branch.spilled_size = branch.size =
       std::max({branch.size, options_->max_unstaged_size + 1, options_->max_small_branch_size + 1});
   branch.before_image_size = branch.extra_size_limit = branch.extra_key_limit = 0;
+  if (!branch.before_images.empty())
+    long_work_->DestroyInBackground(std::exchange(branch.before_images, {}));
 }
 
 void BranchTable::UndoCalls(Branch& branch, uint64_t first_call_number) {
@@ -310,7 +315,7 @@ void BranchTable::UndoCalls(Branch& branch, uint64_t first_call_number) {
       !branch.undo_log.empty() && branch.undo_log.front().call_number >= first_call_number) {
     branch.DiscardUndoLog(*long_work_);
     long_work_->DestroyInBackground(std::move(branch.writes));
-    // `size` includes before images, which `memory_size` does not.
+    // `size` includes all before images, and `memory_size` only the kept ones.
     const size_t size =
         std::min({std::exchange(branch.value_size, 0), branch.size, branch.memory_size});
     branch.size -= size;

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -102,6 +103,8 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   size_t value_size = 0;         // The part of both that the values of its writes take.
   size_t short_memory_size = 0;  // `memory_size` when it last counted as short.
   size_t before_image_size = 0;  // The part of `size` that only its commit record will have.
+  // The values that locked keys had before its writes, where it has kept them for the change log.
+  absl::btree_map<std::string, std::optional<std::string>, std::less<>> before_images;
   // The part of `size` that is on disk. Unless it is zero, the branch counts as large.
   size_t spilled_size = 0;
   // What its move records add to the limits of EngineOptions.

@@ -586,11 +586,9 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
   }
   TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(*branch_, size + kEntryOverhead));
   if (shard_.change_log.NeedsBeforeImage(key) && !branch_->HasWritten(key)) [[unlikely]] {
-    // The size decides whether the commit is logged in parts. It lowers no limit.
-    std::string before_image;
-    TL_RETURN_IF_ERROR(Get(key, &before_image).status());
-    branch_->size += before_image.size();
-    branch_->before_image_size += before_image.size();
+    std::string value;
+    TL_ASSIGN_OR_RETURN(const bool exists, Get(key, &value));
+    NoteBeforeImage(shard_, *branch_, key, exists ? std::optional(std::move(value)) : std::nullopt);
   }
   step_count_ += size / kBytesPerStep;
   if (size > kMaxBatchSize && size > GetMemoryBudget() / kLargeValueDivisor) [[unlikely]] {

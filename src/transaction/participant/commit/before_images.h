@@ -2,15 +2,20 @@
 #define TWINLEAF_TRANSACTION_PARTICIPANT_COMMIT_BEFORE_IMAGES_H_
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "storage/row_store.h"
+#include "storage/write_batch.h"
 #include "topology/cluster_map.pb.h"
 #include "transaction/participant/branch.h"
 
 namespace twinleaf::transaction {
+
+struct ShardState;
 
 // What the readers of the log need from one leaf thread, as the catalog says.
 class ChangeLogPolicy {
@@ -33,10 +38,20 @@ class ChangeLogPolicy {
   std::vector<uint32_t> index_storage_ids_;
 };
 
+// Accounts for the `value` of `key` that `branch` has locked and is about to write. Unless the
+// commit will be logged in parts, it keeps the value, so that the commit needs no read.
+void NoteBeforeImage(ShardState& shard, Branch& branch, std::string_view key,
+                     std::optional<std::string> value);
+
+// Replaces the kept values of the staged `branch` by those of the first keys of `mutations`, of
+// about `max_size` bytes. A worker reads them. Returns the number of those keys, at least 1.
+size_t LoadBeforeImages(const ShardState& shard, Branch& branch,
+                        std::span<const storage::Mutation> mutations, size_t max_size);
+
 // Appends to `images` the mutation that restores the value of `key` before the commit of `branch`,
-// which has locked the key and has not logged its new value yet. Appends nothing after a read
-// error. The read can block the loop, but the branch's write has brought the row into the cache.
-void AppendBeforeImage(storage::RowStore& store, const Branch& branch, std::string_view key,
+// which has locked the key and has not logged its new value yet. Without a kept value, the read
+// can block the loop. After a read error, it reports that, appends nothing and returns false.
+bool AppendBeforeImage(storage::RowStore& store, const Branch& branch, std::string_view key,
                        const access::FieldCodec& codec, std::string* images);
 
 }  // namespace twinleaf::transaction

@@ -15,6 +15,11 @@ namespace {
 using storage::Mutation;
 using namespace std::chrono_literals;
 
+constexpr size_t kMaxLoadedImageCount = 256;
+// The retries of a branch outlast a failover. Without another copy, the commit then continues.
+constexpr Duration kReadRetryDelay = 100ms;
+constexpr int kMaxReadRetryCount = 100;
+
 // Applying a mutation costs about as much as this many bytes of its value.
 constexpr size_t kMutationCost = 512;
 constexpr Duration kBacklogPollPeriod = 10ms;
@@ -29,19 +34,6 @@ std::string MakePartKey(TransactionId id, uint64_t part_index) {
 void ReportUnreadableWrites(const ShardState& shard, Partition& partition, const Status& status) {
   partition.ReportReadError(status).IgnoreError();
   if (!HasErrorCode(status, errors::kCorruption)) shard.environment.runtime->Terminate(status);
-}
-
-// Fills the caches, so that AppendBeforeImage() does not wait for the disk.
-void LoadBeforeImages(const ShardState& shard, PartitionId partition, std::string_view batch) {
-  std::vector<std::string_view> keys;
-  storage::VisitMutations(batch, [&](const Mutation& mutation) {
-    if (shard.change_log.NeedsBeforeImage(mutation.key)) keys.push_back(mutation.key);
-  });
-  io::RunOnWorker(*shard.environment.workers, [&, rows = shard.store->CreateSnapshot()] {
-    std::string value;
-    for (const std::string_view key : keys)
-      rows->Get(partition, key, storage::ReadMode::kBlocking, &value).IgnoreError();
-  });
 }
 
 }  // namespace
@@ -153,12 +145,14 @@ bool StagedCommitter::ApplyWrites(Branch& branch) {
   branch.partition->versions().StartApplying(*branch.write_set);
   PendingPart part;
   if (branch.spilled_runs != nullptr && !ApplyRuns(branch, part)) return false;
+  std::vector<Mutation> mutations;
   for (const auto& [key, value] : branch.write_set->index()) {
-    const Mutation mutation{value ? Mutation::Kind::kPut : Mutation::Kind::kDelete, key,
-                            value.value_or("")};
-    if (!ApplyMutation(branch, mutation, part)) return false;
+    mutations.push_back(
+        {value ? Mutation::Kind::kPut : Mutation::Kind::kDelete, key, value.value_or("")});
+    if (mutations.size() < kMaxLoadedImageCount) continue;
+    if (!ApplyMutations(branch, std::exchange(mutations, {}), part)) return false;
   }
-  return FlushPart(branch, part);
+  return ApplyMutations(branch, mutations, part) && FlushPart(branch, part);
 }
 
 bool StagedCommitter::ApplyRuns(Branch& branch, PendingPart& part) {
@@ -172,13 +166,28 @@ bool StagedCommitter::ApplyRuns(Branch& branch, PendingPart& part) {
       return false;
     }
     if (batch->empty()) return true;
-    if (shard_.change_log.has_before_images()) LoadBeforeImages(shard_, partition.id(), *batch);
-    bool is_applied = true;
-    storage::VisitMutations(*batch, [&](const Mutation& mutation) {
-      is_applied = is_applied && ApplyMutation(branch, mutation, part);
-    });
-    if (!is_applied) return false;
+    std::vector<Mutation> mutations;
+    storage::VisitMutations(*batch,
+                            [&](const Mutation& mutation) { mutations.push_back(mutation); });
+    if (!ApplyMutations(branch, mutations, part)) return false;
   }
+}
+
+bool StagedCommitter::ApplyMutations(Branch& branch, std::span<const Mutation> mutations,
+                                     PendingPart& part) {
+  while (!mutations.empty()) {
+    size_t count = std::min(mutations.size(), kMaxLoadedImageCount);
+    if (!branch.partition->is_writable()) return false;
+    if (shard_.change_log.has_before_images()) {
+      count =
+          LoadBeforeImages(shard_, branch, mutations.first(count), shard_.options.staged_part_size);
+    }
+    for (const Mutation& mutation : mutations.first(count)) {
+      if (!ApplyMutation(branch, mutation, part)) return false;
+    }
+    mutations = mutations.subspan(count);
+  }
+  return true;
 }
 
 bool StagedCommitter::ApplyMutation(Branch& branch, const Mutation& mutation, PendingPart& part) {
@@ -186,8 +195,14 @@ bool StagedCommitter::ApplyMutation(Branch& branch, const Mutation& mutation, Pe
   // ChangeDecoder relies on the order of the keys.
   const bool is_large = mutation.value.size() > part_size;
   if ((is_large && !FlushPart(branch, part)) || !branch.partition->is_writable()) return false;
-  if (shard_.change_log.NeedsBeforeImage(mutation.key)) {
-    AppendBeforeImage(*shard_.store, branch, mutation.key, shard_.field_codec, &part.before_images);
+  // After a read error, the other copy takes over and logs the rows with their images.
+  while (shard_.change_log.NeedsBeforeImage(mutation.key) &&
+         !AppendBeforeImage(*shard_.store, branch, mutation.key, shard_.field_codec,
+                            &part.before_images) &&
+         part.read_retry_count < kMaxReadRetryCount) {
+    ++part.read_retry_count;
+    io::SleepFiber(kReadRetryDelay);
+    if (!branch.partition->is_writable()) return false;
   }
   if (is_large) return ApplyLargeValue(branch, mutation, std::exchange(part.before_images, {}));
   AppendMutation(mutation, &part.rows);
@@ -196,7 +211,7 @@ bool StagedCommitter::ApplyMutation(Branch& branch, const Mutation& mutation, Pe
 }
 
 bool StagedCommitter::FlushPart(Branch& branch, PendingPart& part) {
-  const PendingPart flushed = std::exchange(part, {});
+  const PendingPart flushed = std::exchange(part, {.read_retry_count = part.read_retry_count});
   return flushed.rows.empty() || ApplyPart(branch, flushed.rows, flushed.before_images);
 }
 

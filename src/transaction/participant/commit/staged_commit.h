@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -41,6 +42,7 @@ class StagedCommitter {
     std::string rows;
     std::string before_images;
     size_t cost = 0;
+    int read_retry_count = 0;  // Of before-images, also in earlier parts.
   };
 
   bool StageBatch(Branch& branch);
@@ -51,6 +53,8 @@ class StagedCommitter {
   bool AppendStagedPart(Branch& branch, uint64_t part_index, std::string_view mutations);
 
   bool ApplyRuns(Branch& branch, PendingPart& part);
+  bool ApplyMutations(Branch& branch, std::span<const storage::Mutation> mutations,
+                      PendingPart& part);
   bool ApplyMutation(Branch& branch, const storage::Mutation& mutation, PendingPart& part);
   bool FlushPart(Branch& branch, PendingPart& part);
 
