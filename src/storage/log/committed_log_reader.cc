@@ -48,6 +48,14 @@ bool CommittedLogReader::HasReachedEnd(PartitionId partition) const {
   return cursor.visited_position.lsn == cursor.end_lsn;
 }
 
+size_t CommittedLogReader::SumBufferedSizes() const {
+  size_t size = 0;
+  for (const auto& [partition, cursor] : cursors_) {
+    for (const TailRecord& record : cursor.tail) size += sizeof(record) + record.batch.size();
+  }
+  return size;
+}
+
 void CommittedLogReader::AddChunk(const LogChunk& chunk, Visitor visit) {
   ByteReader frames(chunk.records);
   for (const auto& [frame, size] : chunk.frame_sizes) {

@@ -51,6 +51,9 @@ class CommittedLogReader {
   // returned false, the opposite means a gap after the last record.
   bool HasReachedEnd(PartitionId partition) const;
 
+  // Returns the bytes of the records that it has read and not yet passed on.
+  size_t SumBufferedSizes() const;
+
  private:
   struct TailRecord {
     LogPosition position;

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/node_memory.h"
 #include "storage/log/committed_log_reader.h"
 #include "topology/change_log.pb.h"
 
@@ -63,6 +64,7 @@ class ChangeLogService::LogCursor {
       is_at_end_ = !reader_->ReadNextRecords([this](const auto& record) { AddRecord(record); });
     }
     reply.set_has_more_records(!is_at_end_);
+    buffered_size = reader_->SumBufferedSizes();
     for (auto& [id, partition] : partitions_) {
       if (!std::exchange(partition.has_changed, false)) continue;
       std::string records = std::exchange(*partition.page.mutable_records(), {});
@@ -72,6 +74,9 @@ class ChangeLogService::LogCursor {
 
   bool is_reading = false;
   bool was_used = true;  // Since the last RemoveIdleCursors().
+  // Both as of the last page.
+  size_t buffered_size = 0;
+  MonotonicTime reply_time;
 
  private:
   struct PartitionState {
@@ -151,8 +156,30 @@ void ChangeLogService::HandleRequest(const rpc::Message& message) {
   fibers_.StartOrQueue([this, cursor = entry->second, sender = message.sender, reply]() mutable {
     cursor->ReadPage(reply);
     cursor->is_reading = false;
+    cursor->reply_time = shard_->clock.GetMonotonicTime();
+    LimitCursorMemory();
     shard_->transport->SendProtobuf(sender, rpc::Service::kChangeLog, reply);
   });
+}
+
+// No reader closes its cursor. One that still needs a removed cursor opens it again.
+void ChangeLogService::LimitCursorMemory() {
+  constexpr size_t kBudgetDivisor = 64;
+  // A reader that gets no records asks again at once, so it keeps its cursor until it has some.
+  constexpr Duration kMinIdleTime = std::chrono::milliseconds(200);
+  std::vector<std::pair<MonotonicTime, uint64_t>> idle_cursors;
+  size_t size = 0;
+  const MonotonicTime now = shard_->clock.GetMonotonicTime();
+  for (const auto& [id, cursor] : cursors_) {
+    size += cursor->buffered_size;
+    if (cursor->buffered_size > 0 && !cursor->is_reading && now - cursor->reply_time > kMinIdleTime)
+      idle_cursors.emplace_back(cursor->reply_time, id);
+  }
+  std::ranges::sort(idle_cursors);
+  for (const auto& [reply_time, id] : idle_cursors) {
+    if (size <= GetMemoryBudget() / kBudgetDivisor) return;
+    size -= cursors_.extract(id).mapped()->buffered_size;
+  }
 }
 
 void ChangeLogService::RemoveIdleCursors() {

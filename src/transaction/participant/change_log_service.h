@@ -25,6 +25,7 @@ class ChangeLogService {
 
   void HandleRequest(const rpc::Message& message);
   void RemoveIdleCursors();
+  void LimitCursorMemory();
 
   ShardState* shard_;
   LogCloser* closer_;

@@ -4,6 +4,7 @@ from tests.cluster.binary_log.replica import (
     assert_equal_rows,
     follow_cluster,
     get_position,
+    read_log,
     wait_for_replica,
 )
 from tests.cluster.harness import query
@@ -45,3 +46,19 @@ def test_transaction_with_many_small_branches_gets_a_position(start_cluster):
         query(connection, "SET GLOBAL log_bin = ON")
         query(connection, "UPDATE shop.t SET body = REPEAT('x', 10000)")
         assert get_position(connection)[2].endswith(":1")
+
+
+def test_abandoned_readers_do_not_fill_the_memory_of_a_leaf(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, memory_limit="256MiB")
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, body TEXT)")
+        query(connection, "SET GLOBAL log_bin = ON")
+        file_name, offset, _ = get_position(connection)
+        for first_id in range(0, 8000, 1000):
+            values = ",".join(f"({first_id + i}, REPEAT('x', 6000))" for i in range(1000))
+            query(connection, f"INSERT INTO shop.t VALUES {values}")
+    initial_memory = cluster.get_peak_memory("leaf-0")
+    for _ in range(50):
+        read_log(cluster.mysql_ports[0], file_name, f"--stop-position={offset + 1}")
+    assert cluster.get_peak_memory("leaf-0") - initial_memory < 100 << 20
