@@ -1,15 +1,16 @@
 #include "binlog/activation.h"
 
 #include <algorithm>
-#include <numeric>
+#include <chrono>
 #include <utility>
-#include <vector>
 
 #include "base/errors.h"
+#include "binlog/change_source.h"
 #include "binlog/leaf_client.h"
 #include "ddl/jobs/job.h"
 #include "ddl/schema_change_log.h"
 #include "io/await_callback.h"
+#include "io/fiber.h"
 
 namespace twinleaf::binlog {
 namespace {
@@ -55,6 +56,23 @@ Status CheckNoJobWritesRows(const ClusterMap& map, const catalog::Catalog& catal
   return OkStatus();
 }
 
+// A reader starts at a record whose ceiling precedes its position. Directly after an upgrade from
+// 0.3.0 or a rebuild, a log can lack one. The attempt to read makes each partition log a ceiling.
+StatusOr<Timestamp> ChooseStartTimestamp(const ReaderContext& context, const Stream& stream,
+                                         uint64_t catalog_version) {
+  constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+  const auto ignore = [](const auto&) { return OkStatus(); };
+  while (true) {
+    TL_RETURN_IF_ERROR(stream.CheckValidity(*context.GetMap()));
+    TL_ASSIGN_OR_RETURN(const Timestamp timestamp,
+                        ReadLeafClocks(context, stream.partitions(), catalog_version));
+    Status status = ReadCommits(context, stream, timestamp, timestamp + 1, ignore, ignore);
+    if (status.ok()) return timestamp;
+    if (!HasErrorCode(status, errors::kBinaryLogUnreadable)) return status;
+    io::SleepFiber(kRetryDelay);
+  }
+}
+
 }  // namespace
 
 Status StartBinaryLog(const ReaderContext& context, uint32_t parallel_stream_count) {
@@ -70,10 +88,9 @@ Status StartBinaryLog(const ReaderContext& context, uint32_t parallel_stream_cou
   const uint64_t catalog_version = context.GetMap()->state().catalog().version();
   return ChangeState(context, [&](const ClusterMap& map, ChangeLogState& state) -> Status {
     if (!state.has_binary_log() || state.binary_log().start_timestamp() != 0) return OkStatus();
-    std::vector<PartitionId> partitions(map.partition_count());
-    std::iota(partitions.begin(), partitions.end(), 0);
+    TL_ASSIGN_OR_RETURN(const Stream stream, Stream::Create(map, state.binary_log(), 0));
     TL_ASSIGN_OR_RETURN(const Timestamp timestamp,
-                        ReadLeafClocks(context, partitions, catalog_version));
+                        ChooseStartTimestamp(context, stream, catalog_version));
     state.set_min_timestamp(std::max(state.min_timestamp(), timestamp));
     state.mutable_binary_log()->set_start_timestamp(timestamp);
     state.mutable_binary_log()->set_start_sequence_number(

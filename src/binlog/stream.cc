@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/node_memory.h"
@@ -21,12 +22,18 @@ constexpr size_t kClusterIdSize = 7;
 }  // namespace
 
 StatusOr<Stream> Stream::Find(const topology::ClusterMap& map, uint32_t index) {
-  Stream stream;
-  stream.index_ = index;
-  stream.state_ = ReadChangeLogState(map.state().catalog()).binary_log();
-  if (stream.state_.start_timestamp() == 0) {
+  topology::BinaryLogState state = ReadChangeLogState(map.state().catalog()).binary_log();
+  if (state.start_timestamp() == 0) {
     return MakeError(errors::kNoBinaryLog, "You are not using binary logging");
   }
+  return Create(map, std::move(state), index);
+}
+
+StatusOr<Stream> Stream::Create(const topology::ClusterMap& map, topology::BinaryLogState state,
+                                uint32_t index) {
+  Stream stream;
+  stream.index_ = index;
+  stream.state_ = std::move(state);
   const uint32_t parallel_count = stream.state_.parallel_stream_count();
   if (index > parallel_count) {
     return MakeError(errors::kNoBinaryLog,

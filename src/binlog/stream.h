@@ -31,6 +31,9 @@ class Stream {
  public:
   // Fails with errors::kNoBinaryLog unless `map` has a started binary log with stream `index`.
   static StatusOr<Stream> Find(const topology::ClusterMap& map, uint32_t index);
+  // The same for the log `state`, which need not have started.
+  static StatusOr<Stream> Create(const topology::ClusterMap& map, topology::BinaryLogState state,
+                                 uint32_t index);
 
   // Fails with errors::kBinaryLogUnreadable if the log has ended in `map`.
   Status CheckValidity(const topology::ClusterMap& map) const;

@@ -8,6 +8,8 @@
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "catalog/entry_keys.h"
+#include "ddl/jobs/job.h"
+#include "ddl/names.h"
 #include "ddl/parallel.h"
 #include "io/fiber.h"
 
@@ -63,6 +65,48 @@ Status StoreSchemaChange(const Resources& resources, uint32_t stream_count, Sche
   }
 }
 
+// Returns whether a reader of the binary log will get rows of `table` only when a job publishes
+// them.
+bool HasUnpublishedRows(const catalog::Table& table) {
+  return IsInternalName(table.database) || IsInternalName(table.name) ||
+         (table.change_settings &&
+          std::ranges::any_of(table.columns, [](const catalog::Column& column) {
+            return IsInternalName(column.name) && column.sequence_id != 0;
+          }));
+}
+
+bool HasOpenRereadPeriod(const topology::BinaryLogState& log) {
+  return !log.reread_periods().empty() && log.reread_periods().rbegin()->end_timestamp() == 0;
+}
+
+// Starts or ends the last period, as the `next` version of the catalog requires.
+Status UpdateRereadPeriods(const topology::CatalogState& next, const catalog::Catalog& next_catalog,
+                           uint64_t timestamp, topology::BinaryLogState& log) {
+  constexpr int kMaxPeriodCount = 32;
+  TL_ASSIGN_OR_RETURN(const JobMap jobs, DecodeJobs(next));
+  const auto is_running_load = [](const auto& entry) {
+    return !HasEnded(entry.second) && entry.second.operation() == "LOAD DATA";
+  };
+  const bool is_needed = std::ranges::any_of(jobs, is_running_load) ||
+                         std::ranges::any_of(next_catalog.tables(), [](const auto& entry) {
+                           return HasUnpublishedRows(*entry.second);
+                         });
+  if (is_needed == HasOpenRereadPeriod(log)) return OkStatus();
+  auto& periods = *log.mutable_reread_periods();
+  if (!is_needed) {
+    periods.rbegin()->set_end_timestamp(timestamp);
+    return OkStatus();
+  }
+  if (periods.size() == kMaxPeriodCount) {
+    // Of the older half, the shortest period is the least likely to exceed the ordinary retention.
+    periods.erase(std::ranges::min_element(
+        periods.begin(), periods.begin() + kMaxPeriodCount / 2, {},
+        [](const auto& period) { return period.end_timestamp() - period.start_timestamp(); }));
+  }
+  periods.Add()->set_start_timestamp(timestamp);
+  return OkStatus();
+}
+
 }  // namespace
 
 execution::RepairTransaction BeginChangeLogTransaction(access::DataClient& client) {
@@ -92,8 +136,18 @@ Status LogSchemaChange(const Resources& resources, const catalog::Catalog& catal
   }
   SchemaChange description;
   DescribeEntries(base, change, description);
+  const auto make_next_state = [&] {
+    topology::CatalogState next = base;
+    ApplySchemaChange(description, next);
+    return next;
+  };
   if (std::ranges::none_of(description.entries(), catalog::IsDefinitionKey,
                            &SchemaChange::Entry::key)) {
+    if (!HasOpenRereadPeriod(state.binary_log())) return OkStatus();
+    TL_RETURN_IF_ERROR(UpdateRereadPeriods(make_next_state(), catalog,
+                                           resources.data_client->ReadClock(),
+                                           *state.mutable_binary_log()));
+    if (!HasOpenRereadPeriod(state.binary_log())) PutChangeLogState(std::move(state), change);
     return OkStatus();
   }
   *description.mutable_previous() = state.last_schema_change();
@@ -110,10 +164,13 @@ Status LogSchemaChange(const Resources& resources, const catalog::Catalog& catal
   *state.mutable_last_schema_change() = description.address();
   state.set_min_timestamp(resources.data_client->ReadClock());
   if (state.has_binary_log()) {
-    topology::CatalogState next = base;
-    ApplySchemaChange(description, next);
+    const topology::CatalogState next = make_next_state();
     TL_ASSIGN_OR_RETURN(const auto next_catalog, catalog::Catalog::Decode(next, &catalog));
     ListIndexStorageIds(*next_catalog, state);
+    if (map->state().cluster_version() >= cluster_version::kSafetyFixes) {
+      TL_RETURN_IF_ERROR(UpdateRereadPeriods(next, *next_catalog, state.min_timestamp(),
+                                             *state.mutable_binary_log()));
+    }
   }
   PutChangeLogState(std::move(state), change);
   return OkStatus();

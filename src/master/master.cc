@@ -282,7 +282,7 @@ void Master::RunStep() {
   ArrangePairs(editor, detector_.now() - join_time_ >= kJoinPause);
   AdvancePartitions(lost_ids);
   ReportCompletedFailovers(editor);
-  DeleteRemovedNodes(editor);
+  DeleteRemovedNodes(editor, detector_.now(), copy_times_);
   const std::set<NodeId> voter_ids = UpdateVoters(editor, lost_ids);
 
   const consensus::Value& value = leader_->value();

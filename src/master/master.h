@@ -110,6 +110,7 @@ class Master {
   std::map<NodeId, Duration> down_times_;
   std::map<NodeId, Duration> fresh_times_;
   Duration join_time_{};
+  std::map<NodeId, Duration> copy_times_;  // See DeleteRemovedNodes().
   std::map<NodeId, Failover> failovers_;
 
   std::map<NodeId, topology::Node> descriptions_;

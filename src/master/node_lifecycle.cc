@@ -7,6 +7,7 @@
 
 #include "base/cluster_version.h"
 #include "base/errors.h"
+#include "topology/change_log_state.h"
 
 namespace twinleaf::master {
 namespace {
@@ -175,8 +176,13 @@ void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view
   }
 }
 
-void DeleteRemovedNodes(MapEditor& editor) {
+void DeleteRemovedNodes(MapEditor& editor, Duration now, std::map<NodeId, Duration>& copy_times) {
+  // A file lasts 10 s, and its reader starts at a ceiling up to 7 s earlier.
+  constexpr Duration kBinaryLogDelay = std::chrono::seconds(25);
   ClusterState& state = editor.state();
+  for (const Partition& partition : state.partitions()) {
+    for (const topology::Copy& copy : partition.copies()) copy_times[copy.node_id()] = now;
+  }
   for (int index = state.nodes_size() - 1; index >= 0; --index) {
     const Node& node = state.nodes(index);
     const auto has_copy = [&](const Partition& partition) {
@@ -189,6 +195,13 @@ void DeleteRemovedNodes(MapEditor& editor) {
         std::ranges::any_of(state.partitions(), has_copy)) {
       continue;
     }
+    // A new master, whose time starts at zero, does not know when the last copy has left.
+    if (node.role() == Node::LEAF && !node.is_down() &&
+        now - copy_times[node.id()] < kBinaryLogDelay &&
+        ReadChangeLogState(state.catalog()).has_binary_log()) {
+      continue;
+    }
+    copy_times.erase(node.id());
     editor.AddEvent("node_removed", node.name(),
                     FindNamesake(state, node) == nullptr
                         ? ""

@@ -27,8 +27,9 @@ void RegisterNode(MapEditor& editor, const topology::Node& description);
 // or stopping leaf is down from the moment at which no partition needs it.
 void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view>& failed_nodes);
 
-// Deletes the nodes that are being removed and have no copies left.
-void DeleteRemovedNodes(MapEditor& editor);
+// Deletes the nodes that are being removed and have no copies left. With a binary log, a leaf stays
+// until the current file has begun without it. `copy_times` records when each one last had a copy.
+void DeleteRemovedNodes(MapEditor& editor, Duration now, std::map<NodeId, Duration>& copy_times);
 
 }  // namespace twinleaf::master
 

@@ -12,6 +12,7 @@
 #include "replication/restart/copy_archive.h"
 #include "replication/timing.h"
 #include "storage/log/committed_log_reader.h"
+#include "topology/change_log_state.h"
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
@@ -29,6 +30,25 @@ uint64_t SumRecentSegmentSizes(const storage::LogWriter& log, WallTime now) {
     if (std::chrono::abs(now - end_time) <= kMaxArchiveDelay) size += segment.file_size;
   }
   return size;
+}
+
+// Returns the periods that readers of the binary log read twice, on a clock that is ahead by
+// `skew`.
+std::vector<std::pair<WallTime, WallTime>> ListRereadPeriods(const topology::CatalogState& catalog,
+                                                             Duration skew) {
+  // A reader starts at an earlier ceiling.
+  constexpr Duration kMargin = std::chrono::seconds(20);
+  const auto convert = [&](uint64_t timestamp) {
+    return WallTime(std::chrono::microseconds(timestamp)) + skew;
+  };
+  const topology::ChangeLogState state = ReadChangeLogState(catalog);
+  std::vector<std::pair<WallTime, WallTime>> periods;
+  for (const auto& period : state.binary_log().reread_periods()) {
+    periods.emplace_back(
+        convert(period.start_timestamp()) - kMargin,
+        period.end_timestamp() == 0 ? WallTime::max() : convert(period.end_timestamp()));
+  }
+  return periods;
 }
 
 }  // namespace
@@ -568,9 +588,13 @@ void ShardReplicator::ApplyRetentionPolicy() {
     policy.max_size = std::max(policy.max_size, SumRecentSegmentSizes(*log_writer_, now));
   }
   // The log measures the period on the local clock, which can be ahead.
-  policy.period += now - context_.control->GetConfirmedWallTime().value_or(WallTime());
-  policy.max_size = std::min(policy.max_size, spare_size / kSpareSizeDivisor);
-  log_writer_->ApplyRetentionPolicy(policy);
+  const std::optional<WallTime> confirmed_time = context_.control->GetConfirmedWallTime();
+  policy.period += now - confirmed_time.value_or(WallTime());
+  policy.max_extended_size = spare_size / kSpareSizeDivisor;
+  policy.max_size = std::min(policy.max_size, policy.max_extended_size);
+  policy.indivisible_periods = ListRereadPeriods(context_.control->GetMap()->state().catalog(),
+                                                 now - confirmed_time.value_or(now));
+  log_writer_->ApplyRetentionPolicy(std::move(policy));
 }
 
 std::vector<ReplicaStream*> ShardReplicator::ListReadingStreams() const {

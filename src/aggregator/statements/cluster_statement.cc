@@ -12,6 +12,7 @@
 #include "aggregator/statements/standby_statement.h"
 #include "base/errors.h"
 #include "io/await_callback.h"
+#include "topology/change_log_state.h"
 #include "topology/placement.h"
 #include "types/conversion.h"
 
@@ -144,6 +145,28 @@ Status WaitUntilSettled(const sql::ClusterStatement& statement, const topology::
     }
     TL_RETURN_IF_ERROR(session.Sleep(kProgressInterval));
   }
+}
+
+// The master keeps a leaf in the map while the current file of the binary log needs it.
+Status WaitForBinaryLogToLeave(const sql::ClusterStatement& statement, Session& session) {
+  SqlThread& thread = session.thread();
+  const auto is_leaving = [&](const topology::Node& node) {
+    return node.assignment() == topology::Node::REMOVING && !node.is_down() &&
+           IsNamed(statement, node);
+  };
+  for (const MonotonicTime deadline = thread.GetTime() + kProgressTimeout;;) {
+    const topology::ClusterMapPointer map = thread.control().GetMap();
+    if (!ReadChangeLogState(map->state().catalog()).has_binary_log() ||
+        std::ranges::none_of(map->state().nodes(), is_leaving)) {
+      return OkStatus();
+    }
+    if (thread.GetTime() > deadline) break;
+    TL_RETURN_IF_ERROR(session.Sleep(kProgressInterval));
+  }
+  session.evaluation().warnings.Add(MakeError(
+      errors::kInternal,
+      "The binary log may need the leaves; keep them running while SHOW LEAVES lists them"));
+  return OkStatus();
 }
 
 // Passes on what the repair after FORCE has reported after `map_version`.
@@ -357,6 +380,7 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   TL_RETURN_IF_ERROR(WaitUntilSettled(statement, *before, session));
   if (statement.is_forced) AddRepairWarnings(before->version(), session);
   if (statement.kind != Kind::kRemoveLeaf || statement.is_forced) return OkStatus();
+  TL_RETURN_IF_ERROR(WaitForBinaryLogToLeave(statement, session));
   return WaitForLogOfRemovedLeaves(*before, start_timestamp, session);
 }
 

@@ -225,7 +225,7 @@ void LogWriter::Truncate(FrameNumber frame, uint64_t catch_up_size, Task callbac
 }
 
 void LogWriter::ApplyRetentionPolicy(RetentionPolicy policy) {
-  retention_policy_ = policy;
+  retention_policy_ = std::move(policy);
   ReleaseSegments();
 }
 
@@ -237,12 +237,29 @@ uint64_t LogWriter::SumSizesBefore(SegmentNumber number) const {
   return size;
 }
 
+size_t LogWriter::CountReleasableSegments() const {
+  const RetentionPolicy& policy = retention_policy_;
+  const WallTime expiry_time = environment_.clock->GetWallTime() - policy.period;
+  size_t count = 0;
+  uint64_t size = GetRetainedSize();
+  while (size > 0 && (size > policy.max_size || segments_[count].end_time <= expiry_time)) {
+    size -= segments_[count++].file_size;
+  }
+  if (count == 0) return 0;
+  WallTime hold_time = WallTime::max();
+  for (const auto& [start, end] : policy.indivisible_periods) {
+    if (end >= segments_[count - 1].end_time) hold_time = std::min(hold_time, start);
+  }
+  while (count > 0 && segments_[count - 1].end_time >= hold_time &&
+         size + segments_[count - 1].file_size <= policy.max_extended_size) {
+    size += segments_[--count].file_size;
+  }
+  return count;
+}
+
 void LogWriter::ReleaseSegments() {
-  const WallTime expiry_time = environment_.clock->GetWallTime() - retention_policy_.period;
-  for (uint64_t size = GetRetainedSize(); size > 0; segments_.pop_front()) {
+  for (size_t count = CountReleasableSegments(); count > 0; --count, segments_.pop_front()) {
     const SegmentInfo& segment = segments_.front();
-    if (size <= retention_policy_.max_size && segment.end_time > expiry_time) return;
-    size -= segment.file_size;
     const uint64_t full_size = options_.max_segment_size;
     if (segment.file_size >= full_size && segment.file_size < 2 * full_size &&
         recyclable_segments_.size() * full_size < options_.max_recycled_size) {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "io/blocking_tasks.h"
@@ -29,6 +30,10 @@ struct LogOptions {
 struct RetentionPolicy {
   Duration period{};
   uint64_t max_size = 0;
+  // Starts and ends. While the two limits above keep the end of a period, the segments since its
+  // start stay too, up to `max_extended_size`.
+  std::vector<std::pair<WallTime, WallTime>> indivisible_periods;
+  uint64_t max_extended_size = 0;
 };
 
 // The write-ahead log that the partitions of one shard share. Records are collected into a frame
@@ -127,6 +132,7 @@ class LogWriter {
   void SwitchSegment(PreparedSegment segment);
   void PrepareNextSegment();
   uint64_t SumSizesBefore(SegmentNumber number) const;
+  size_t CountReleasableSegments() const;
   void ReleaseSegments();
   void SaveManifest(Task callback);
   void StartManifestWrite();

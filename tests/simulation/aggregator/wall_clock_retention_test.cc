@@ -22,7 +22,13 @@ TEST_F(WallClockRetentionTest, KeyChangeRecordsRemain) {
   EXPECT_EQ(CountStoredEntries(), entry_count);
 }
 
-TEST_F(WallClockRetentionTest, BinaryLogFilesRemain) {
+class BinaryLogRetentionTest : public ClusterFixture {};
+
+TEST_F(BinaryLogRetentionTest, BinaryLogFilesRemain) {
+  simulation::ClusterOptions options{.aggregator_count = 5, .witness_log_limit = 0};
+  // The size limit holds all that the test writes, so only the period could release it.
+  options.replication.log_retention_size = 64 << 20;
+  StartSqlCluster(options);
   Execute("SET GLOBAL log_bin = ON");
   Execute("CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB)");
   for (int id = 0; id < 8; ++id) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/cluster_version.h"
+#include "topology/change_log_state.h"
 
 namespace twinleaf::master {
 namespace {
@@ -47,6 +48,31 @@ TEST_F(WitnessOnlyRegistrationTest, SuccessorOfAMemberIsRefused) {
   EXPECT_FALSE(RegisterAfter(Node::MEMBER).ok());
   EXPECT_EQ(FindNode(state_, kNewId), nullptr);
   EXPECT_EQ(state_.home_leaf_ids(0), kPredecessorId);
+}
+
+TEST(NodeRemovalTest, LeafStaysWhileTheCurrentFileOfTheBinaryLogNeedsIt) {
+  using namespace std::chrono_literals;
+  constexpr NodeId kLeafId = 1;
+  topology::ClusterState state;
+  Node& leaf = *state.add_nodes();
+  leaf.set_id(kLeafId);
+  leaf.set_role(Node::LEAF);
+  leaf.set_assignment(Node::REMOVING);
+  state.add_partitions()->add_copies()->set_node_id(kLeafId);
+  topology::ChangeLogState log;
+  log.mutable_binary_log()->set_id(1);
+  topology::CatalogChange change;
+  PutChangeLogState(log, change);
+  *state.mutable_catalog()->mutable_entries() = change.puts();
+
+  MapEditor editor(&state, WallTime());
+  std::map<NodeId, Duration> copy_times;
+  DeleteRemovedNodes(editor, 100s, copy_times);
+  state.mutable_partitions(0)->clear_copies();
+  DeleteRemovedNodes(editor, 120s, copy_times);
+  EXPECT_EQ(state.nodes_size(), 1);
+  DeleteRemovedNodes(editor, 130s, copy_times);
+  EXPECT_EQ(state.nodes_size(), 0);
 }
 
 }  // namespace

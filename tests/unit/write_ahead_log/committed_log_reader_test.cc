@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kSegmentSize = 8 * io::kBlockSize;
-constexpr RetentionPolicy kOneHour{1h, UINT64_MAX};
+const RetentionPolicy kOneHour{1h, UINT64_MAX};
 
 class CommittedLogReaderTest : public LogFixture {
  protected:
@@ -95,6 +95,22 @@ TEST_F(CommittedLogReaderTest, SizeLimitAndPeriodReleaseTheOldestSegments) {
   simulator.RunFor(40min);
   log->ApplyRetentionPolicy(kOneHour);
   EXPECT_EQ(ReadRuns(41), "gap 1:25-41 end");
+}
+
+TEST_F(CommittedLogReaderTest, RetainsTheStartOfAPeriodAsLongAsItsEnd) {
+  log->ApplyRetentionPolicy(kOneHour);
+  WriteFrames(1, 12);
+  const WallTime start = environment.clock->GetWallTime();
+  WriteFrames(13, 36);
+  const WallTime end = environment.clock->GetWallTime();
+  WriteFrames(37, 41);
+  Truncate(41, 0);
+  log->ApplyRetentionPolicy({1h, kSegmentSize, {{start, end}}, UINT64_MAX});
+  EXPECT_EQ(ReadRuns(41), "gap 1:9-41 end");
+  log->ApplyRetentionPolicy({1h, kSegmentSize, {{start, end}}, 3 * kSegmentSize});
+  EXPECT_EQ(ReadRuns(41), "gap 1:17-41 end");
+  log->ApplyRetentionPolicy({1h, 0, {{start, end}}, UINT64_MAX});
+  EXPECT_EQ(log->GetRetainedSize(), 0);
 }
 
 TEST_F(CommittedLogReaderTest, SkipsTheSegmentsBeforeTheStartTime) {
