@@ -11,6 +11,7 @@
 #include "binlog/activation.h"
 #include "binlog/dump.h"
 #include "binlog/file_reader.h"
+#include "sql/lexer.h"
 #include "topology/change_log_state.h"
 #include "types/conversion.h"
 #include "types/utf8.h"
@@ -74,15 +75,26 @@ std::string FormatGtidsUpTo(const Stream& stream, uint64_t last_number) {
   return gtids.Format();
 }
 
+// Variables are read while the statement is planned, before the session has its deadline.
+MonotonicTime GetPlanningDeadline(const Session& session) {
+  const uint64_t timeout_ms =
+      std::min<uint64_t>(session.settings().max_execution_time_ms, UINT32_MAX);
+  const sql::Token first_token = sql::Lexer(session.statement_text(), {}).ReadToken();
+  return timeout_ms != 0 && ToLowerAscii(first_token.text) == "select"
+             ? session.start_time() + std::chrono::milliseconds(timeout_ms)
+             : MonotonicTime::max();
+}
+
 StatusOr<uint64_t> FindLastGtidNumber(bool is_purged, const Stream& stream,
                                       const Session& session) {
   if (io::GetRemainingStackSize() == SIZE_MAX) {
     return MakeUnsupportedError("gtid_executed or gtid_purged in a very long statement");
   }
   io::TimeSlice time_slice;
+  const MonotonicTime deadline = GetPlanningDeadline(session);
   const ReaderContext context = MakeStatementContext(session.thread(), [&] {
-    time_slice.YieldIfExpired(session.thread().long_work());
-    return OkStatus();
+    return session.GetInterruptStatus(time_slice.YieldIfExpired(session.thread().long_work()),
+                                      deadline);
   });
   if (!is_purged) {
     TL_ASSIGN_OR_RETURN(const FilePosition position,

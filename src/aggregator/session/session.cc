@@ -293,8 +293,12 @@ Status Session::CheckInterrupt() {
   const MonotonicTime now = statement_class_ == StatementClass::kRead
                                 ? time_slice_.PaceQuery(thread_->long_work())
                                 : time_slice_.YieldIfExpired(thread_->long_work());
+  return GetInterruptStatus(now, deadline_);
+}
+
+Status Session::GetInterruptStatus(MonotonicTime now, MonotonicTime deadline) const {
   if (is_interrupted_) return MakeError(errors::kInterrupted, "Query execution was interrupted");
-  if (now < deadline_) return OkStatus();
+  if (now < deadline) return OkStatus();
   return MakeError(errors::kStatementTimeout,
                    "Query execution was interrupted, maximum statement execution time exceeded");
 }

@@ -188,6 +188,8 @@ class Session final : public expression::SessionAccess,
   void Interrupt();
   // Lets other statements run now and then. Fails after Interrupt() or the deadline.
   Status CheckInterrupt();
+  // Only the failure of CheckInterrupt(), for another `deadline`.
+  Status GetInterruptStatus(MonotonicTime now, MonotonicTime deadline) const;
   // Like Sleep(), but `event` ends the wait early.
   Status WaitForEvent(io::FiberEvent& event, Duration timeout);
   // A statement in the reserve of ConnectionMemory fails instead of sleeping or waiting for a lock.

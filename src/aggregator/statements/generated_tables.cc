@@ -180,6 +180,14 @@ StatusOr<sql::Statement> GeneratedTableReader::RewriteShow(const sql::ShowStatem
 
 Status GeneratedTableReader::Scan(const catalog::Table& table,
                                   absl::FunctionRef<Status(RowView)> consume) {
+  // MySQL's information_schema consists of tables, so a read starts the snapshot. Debezium relies
+  // on that under the global read lock. Without the lock, it must not need any partition.
+  if (table.database == "information_schema" &&
+      session_->table_locks().Holds(TableLocks::Kind::kGlobal)) {
+    TransactionControl& transaction = session_->transaction();
+    TL_RETURN_IF_ERROR(transaction.PrepareStatement(/*is_write=*/false));
+    if (transaction.IsOpen()) TL_RETURN_IF_ERROR(transaction.data().AcquireTransactionSnapshot());
+  }
   Status status = OpenSchema(true).Scan(table, [&](RowView row) -> Status {
     TL_RETURN_IF_ERROR(CheckCatalog());
     return consume(row);

@@ -59,11 +59,10 @@ def test_cluster_is_not_said_to_survive_every_loss(connection_and_child_id):
     assert query(connection, sql) == [("NO",)]
 
 
-@known_bug("journal/bugs/open/gtid-executed-ignores-kill.md", is_deterministic=False)
 def test_read_of_gtid_executed_obeys_max_execution_time(connection_and_child_id):
     port = connection_and_child_id[0].port
     with pymysql.connect(host=HOST, port=port, user="root", read_timeout=3) as connection:
         query(connection, "SET max_execution_time = 100")
         errors = [QUERY_TIMEOUT_ERROR, READ_TIMEOUT_ERROR, RETRYABLE_ERROR]
         number = get_error_number(connection, "SELECT @@gtid_executed", errors)
-    assert_known_bug_fixed(number != READ_TIMEOUT_ERROR, "the statement still runs after 3 s")
+    assert number != READ_TIMEOUT_ERROR
