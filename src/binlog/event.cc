@@ -44,6 +44,7 @@ size_t GetPackedIntegerSize(uint64_t value) {
 }  // namespace
 
 void WriteEvent(const EventHeader& header, const Event& event, ByteWriter& writer) {
+  constexpr uint16_t kSuppressUseFlag = 0x8;
   constexpr uint16_t kArtificialFlag = 0x20;
   const size_t start = writer.output()->size();
   writer.WriteFixed<uint32_t>(header.time.time_since_epoch() / std::chrono::seconds(1));
@@ -51,7 +52,8 @@ void WriteEvent(const EventHeader& header, const Event& event, ByteWriter& write
   writer.WriteFixed(header.server_id);
   writer.WriteFixed<uint32_t>(event.GetSize() - (header.has_checksum ? 0 : kChecksumSize));
   writer.WriteFixed<uint32_t>(header.end_offset);
-  writer.WriteFixed<uint16_t>(header.is_artificial ? kArtificialFlag : 0);
+  writer.WriteFixed<uint16_t>((header.is_artificial ? kArtificialFlag : 0) |
+                              (event.suppresses_use ? kSuppressUseFlag : 0));
   writer.WriteRaw(event.body);
   if (!header.has_checksum) return;
   writer.WriteFixed(ComputeCrc32(std::string_view(*writer.output()).substr(start)));
@@ -108,7 +110,8 @@ Event MakeRotateEvent(std::string_view file_name, uint64_t offset) {
 Event MakeQueryEvent(std::string_view database, std::string_view statement,
                      const QuerySettings& settings) {
   const std::string variables = EncodeStatusVariables(settings);
-  Event event{.type = EventType::kQuery, .time = settings.time};
+  Event event{
+      .type = EventType::kQuery, .time = settings.time, .suppresses_use = settings.suppresses_use};
   ByteWriter writer(&event.body);
   writer.WriteFixed<uint64_t>(0);  // The connection id and the duration.
   writer.WriteFixed<uint8_t>(database.size());

@@ -81,6 +81,8 @@ struct Event {
   EventType type{};
   std::string body;
   std::optional<WallTime> time;  // Replaces the commit time in the header.
+  // The statement creates, alters or drops its database, so no USE may precede it.
+  bool suppresses_use = false;
 };
 
 struct EventHeader {
@@ -115,6 +117,7 @@ struct QuerySettings {
   std::string time_zone = "+00:00";
   uint16_t connection_collation_id = mysql::kDefaultCollationId;
   std::optional<WallTime> time;  // The default is the commit time.
+  bool suppresses_use = false;   // See Event.
 };
 // The statement is in utf8mb4, and runs without foreign key checks.
 Event MakeQueryEvent(std::string_view database, std::string_view statement,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "binlog/column_encoding.h"
+#include "binlog/mysql_definition.h"
 #include "types/latin1.h"
 
 namespace twinleaf::binlog {
@@ -23,12 +24,22 @@ void WriteMembers(const DataType& type, ByteWriter writer) {
   }
 }
 
+Event MakeTimeZoneEvent(std::string_view statement, UtcOffset offset) {
+  return MakeQueryEvent("", statement, {.time_zone = FormatUtcOffset(offset)});
+}
+
 }  // namespace
 
-TableEncoder::TableEncoder(catalog::TablePointer table, std::optional<uint32_t> required_position)
+TableEncoder::TableEncoder(catalog::TablePointer table, std::optional<uint32_t> required_position,
+                           ClusterVersion version)
     : table_(std::move(table)),
       required_position_(required_position),
+      can_change_time_zone_(version >= cluster_version::kSafetyFixes ||
+                            table_->has_current_generated_values),
       codec_(*table_, table_->GetPrimaryIndex()) {
+  catalog::Table logged_table = *table_;
+  if (version >= cluster_version::kSafetyFixes) ShortenRow(logged_table);
+  for (const catalog::Column& column : logged_table.columns) logged_types_.push_back(column.type);
   for (const catalog::Index& index : table_->indexes) {
     if (!index.is_unique) continue;
     for (const auto& part : index.columns) unique_key_positions_.push_back(part.position);
@@ -47,7 +58,7 @@ TableEncoder::TableEncoder(catalog::TablePointer table, std::optional<uint32_t> 
   ByteWriter parameter_writer(&parameters);
   std::string nullability((visible_positions_.size() + 7) / 8, '\0');
   for (size_t i = 0; i < visible_positions_.size(); ++i) {
-    const DataType& type = table_->columns[visible_positions_[i]].type;
+    const DataType& type = logged_types_[visible_positions_[i]];
     WriteColumnType(type, writer, parameter_writer);
     if (type.nullable) SetBit(i, nullability);
   }
@@ -118,7 +129,7 @@ Status TableEncoder::EncodeRow(std::string_view stored_row, Row* row, std::strin
     if ((*row)[position].is_null()) {
       SetBit(i, *image);
     } else {
-      WriteColumnValue((*row)[position], table_->columns[position].type, writer);
+      WriteColumnValue((*row)[position], logged_types_[position], writer);
     }
   }
   return OkStatus();
@@ -128,6 +139,13 @@ bool TableEncoder::ChangesUniqueKey(RowView old_row, RowView new_row) const {
   return std::ranges::any_of(unique_key_positions_, [&](uint32_t position) {
     return old_row[position] != new_row[position];
   });
+}
+
+bool TableEncoder::IsIdentifiedByGeneratedValue() const {
+  return table_->HasHiddenKey() ||
+         std::ranges::any_of(table_->GetPrimaryIndex().columns, [this](const auto& part) {
+           return table_->columns[part.position].IsGenerated();
+         });
 }
 
 Event TableEncoder::MakeRowsEvent(EventType type, std::string_view images,
@@ -152,22 +170,50 @@ Event TableEncoder::MakeRowsEvent(EventType type, std::string_view images,
 Status RowEventBuilder::AddChange(const TableEncoder& table,
                                   std::optional<std::string_view> old_row,
                                   std::optional<std::string_view> new_row) {
-  old_image_.clear();
-  new_image_.clear();
-  if (old_row) TL_RETURN_IF_ERROR(table.EncodeRow(*old_row, &old_row_, &old_image_));
-  if (new_row) TL_RETURN_IF_ERROR(table.EncodeRow(*new_row, &new_row_, &new_image_));
-  if (old_image_ == new_image_) return OkStatus();
-  size_ += old_image_.size() + new_image_.size();
-  if (old_image_.empty()) {
-    AddImages(Phase::kInsert, table, new_image_);
-  } else if (new_image_.empty()) {
-    AddImages(Phase::kDelete, table, old_image_);
+  auto& [encoder, old_image, new_image, old_offset, new_offset] = change_;
+  encoder = &table;
+  old_image.clear();
+  new_image.clear();
+  if (old_row) TL_RETURN_IF_ERROR(table.EncodeRow(*old_row, &old_row_, &old_image));
+  if (new_row) TL_RETURN_IF_ERROR(table.EncodeRow(*new_row, &new_row_, &new_image));
+  if (old_image == new_image) return OkStatus();
+  size_ += old_image.size() + new_image.size();
+  ChooseOffsets();
+  if (old_image.empty()) {
+    AddImages(Phase::kInsert, table, new_offset, new_image);
+  } else if (new_image.empty()) {
+    AddImages(Phase::kDelete, table, old_offset, old_image);
+  } else if (old_offset != new_offset) {
+    AddDeletionAndInsertion(change_);
   } else if (table.ChangesUniqueKey(old_row_, new_row_)) {
-    AddKeyUpdate(table);
+    AddKeyUpdate();
   } else {
-    AddImages(Phase::kUpdate, table, old_image_.append(new_image_));
+    AddImages(Phase::kUpdate, table, new_offset, old_image.append(new_image));
   }
   return SpillIfLarge();
+}
+
+void RowEventBuilder::ChooseOffsets() {
+  change_.old_offset = change_.new_offset = std::nullopt;
+  const TimeZoneFinder& finder = change_.table->time_zone_finder();
+  if (!finder.HasDependentColumn()) return;
+  const bool has_new_row = !change_.new_image.empty();
+  const bool needs_old_row =
+      !change_.old_image.empty() && change_.table->IsIdentifiedByGeneratedValue();
+  if (!has_new_row && !needs_old_row) return;
+  last_offset_ =
+      finder.FindOffset({has_new_row ? new_row_ : old_row_}, last_offset_).value_or(last_offset_);
+  UtcOffset old_offset = last_offset_;
+  if (has_new_row && needs_old_row) {
+    if (const auto common_offset = finder.FindOffset({old_row_, new_row_}, last_offset_)) {
+      old_offset = last_offset_ = *common_offset;
+    } else {
+      old_offset = finder.FindOffset({old_row_}, last_offset_).value_or(last_offset_);
+    }
+  }
+  if (!change_.table->can_change_time_zone()) return;
+  change_.old_offset = old_offset;
+  change_.new_offset = last_offset_;
 }
 
 Status RowEventBuilder::SpillIfLarge() {
@@ -177,10 +223,11 @@ Status RowEventBuilder::SpillIfLarge() {
   return OkStatus();
 }
 
-void RowEventBuilder::AddImages(Phase phase, const TableEncoder& table, std::string_view images) {
+void RowEventBuilder::AddImages(Phase phase, const TableEncoder& table, GroupOffset offset,
+                                std::string_view images) {
   constexpr EventType kTypesByPhase[] = {EventType::kDeleteRows, EventType::kUpdateRows,
                                          EventType::kWriteRows};
-  RowGroup& group = groups_[{phase, table.table().id}];
+  RowGroup& group = groups_[{phase, table.table().id, offset}];
   if (group.table == nullptr) {
     group.table = &table;
     group.type = kTypesByPhase[static_cast<size_t>(phase)];
@@ -194,18 +241,18 @@ void RowEventBuilder::AddImages(Phase phase, const TableEncoder& table, std::str
   group.last_images.append(images);
 }
 
-void RowEventBuilder::AddKeyUpdate(const TableEncoder& table) {
-  const auto [entry, is_first] = key_updates_.try_emplace(table.table().id);
-  if (is_first) {
-    entry->second = {&table, old_image_, new_image_};
-    return;
+void RowEventBuilder::AddDeletionAndInsertion(const RowChange& change) {
+  AddImages(Phase::kDelete, *change.table, change.old_offset, change.old_image);
+  AddImages(Phase::kInsert, *change.table, change.new_offset, change.new_image);
+}
+
+void RowEventBuilder::AddKeyUpdate() {
+  const auto [entry, is_first] = key_updates_.try_emplace(change_.table->table().id, change_);
+  if (is_first) return;
+  if (const std::optional<RowChange> first = std::exchange(entry->second, std::nullopt)) {
+    AddDeletionAndInsertion(*first);
   }
-  if (const std::optional<KeyUpdate> first = std::exchange(entry->second, std::nullopt)) {
-    AddImages(Phase::kDelete, table, first->old_image);
-    AddImages(Phase::kInsert, table, first->new_image);
-  }
-  AddImages(Phase::kDelete, table, old_image_);
-  AddImages(Phase::kInsert, table, new_image_);
+  AddDeletionAndInsertion(change_);
 }
 
 Status RowEventBuilder::RowGroup::VisitEvents(EventVisitor visit) const {
@@ -223,21 +270,43 @@ Status RowEventBuilder::RowGroup::VisitEvents(EventVisitor visit) const {
 
 Status RowEventBuilder::TakeEvents(uint64_t transaction_id,
                                    absl::FunctionRef<Status(const TransactionEvents&)> consume) {
-  static const auto* begin_event = new Event(MakeQueryEvent("", "BEGIN"));
+  // As in MySQL's log, this statement has the current time zone. It has no other effect.
+  constexpr std::string_view kTimeZoneStatement = "SAVEPOINT `time_zone`";
+  static const auto* utc_begin_event = new Event(MakeTimeZoneEvent("BEGIN", 0));
   if (std::exchange(size_, 0) == 0) return OkStatus();
   spilled_size_ = 0;
   for (const auto& [table_id, update] : std::exchange(key_updates_, {})) {
-    if (update) AddImages(Phase::kUpdate, *update->table, update->old_image + update->new_image);
+    if (!update) continue;
+    AddImages(Phase::kUpdate, *update->table, update->new_offset,
+              update->old_image + update->new_image);
   }
   const auto groups = std::exchange(groups_, {});
   const Event commit_event = MakeCommitEvent(transaction_id);
+  uint64_t size =
+      utc_begin_event->GetSize() + std::exchange(event_size_, 0) + commit_event.GetSize();
+  UtcOffset first_offset = std::exchange(last_offset_, 0);
+  GroupOffset current_offset;
+  std::map<const RowGroup*, Event> time_zone_events;
+  for (const auto& [key, group] : groups) {
+    const auto& offset = std::get<GroupOffset>(key);
+    if (!offset || offset == current_offset) continue;
+    if (std::exchange(current_offset, offset)) {
+      size += (time_zone_events[&group] = MakeTimeZoneEvent(kTimeZoneStatement, *offset)).GetSize();
+    } else {
+      first_offset = *offset;
+    }
+  }
   const auto visit_events = [&](EventVisitor visit) {
-    TL_RETURN_IF_ERROR(visit(*begin_event));
-    for (const auto& [key, group] : groups) TL_RETURN_IF_ERROR(group.VisitEvents(visit));
+    TL_RETURN_IF_ERROR(first_offset == 0 ? visit(*utc_begin_event)
+                                         : visit(MakeTimeZoneEvent("BEGIN", first_offset)));
+    for (const auto& [key, group] : groups) {
+      if (const auto entry = time_zone_events.find(&group); entry != time_zone_events.end()) {
+        TL_RETURN_IF_ERROR(visit(entry->second));
+      }
+      TL_RETURN_IF_ERROR(group.VisitEvents(visit));
+    }
     return visit(commit_event);
   };
-  const uint64_t size =
-      begin_event->GetSize() + std::exchange(event_size_, 0) + commit_event.GetSize();
   return consume({.size = size, .visit_events = visit_events});
 }
 

@@ -6,11 +6,14 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/status.h"
 #include "binlog/event.h"
+#include "binlog/time_zone_finder.h"
 #include "catalog/table.h"
 #include "execution/table_codec.h"
 #include "spill/chunk_buffer.h"
@@ -20,9 +23,11 @@ namespace twinleaf::binlog {
 // Turns the stored rows of one version of a table into row images, without the hidden columns.
 class TableEncoder {
  public:
-  // A stored row with NULL at `required_position` counts as absent.
+  // A stored row with NULL at `required_position` counts as absent. `version` is that of the
+  // last schema change.
   explicit TableEncoder(catalog::TablePointer table,
-                        std::optional<uint32_t> required_position = std::nullopt);
+                        std::optional<uint32_t> required_position = std::nullopt,
+                        ClusterVersion version = cluster_version::kSafetyFixes);
 
   // Decodes `stored_row` into `*row`, and replaces `*image`, which is empty for an absent row.
   Status EncodeRow(std::string_view stored_row, Row* row, std::string* image) const;
@@ -36,14 +41,22 @@ class TableEncoder {
 
   const catalog::Table& table() const { return *table_; }
   const Event& table_map_event() const { return table_map_event_; }
+  const TimeZoneFinder& time_zone_finder() const { return time_zone_finder_; }
+  // Returns whether a replica can need a generated value of the old image to find a row.
+  bool IsIdentifiedByGeneratedValue() const;
+  // A change of the time zone takes an event, so a log that release 0.4.0 can serve has none.
+  bool can_change_time_zone() const { return can_change_time_zone_; }
 
  private:
   void WriteTableId(ByteWriter& writer) const;
   void WriteOptionalMetadata(ByteWriter& writer) const;
 
   const catalog::TablePointer table_;
+  std::vector<DataType> logged_types_;  // By position.
   const std::optional<uint32_t> required_position_;
+  const bool can_change_time_zone_;
   const execution::IndexCodec codec_;
+  const TimeZoneFinder time_zone_finder_{*table_};
   std::vector<uint32_t> visible_positions_;
   std::vector<uint32_t> unique_key_positions_;
   Event table_map_event_{EventType::kTableMap};
@@ -80,28 +93,35 @@ class RowEventBuilder {
     spill::ChunkBuffer earlier_images;  // One string for each event but the last.
     std::string last_images;
   };
-  struct KeyUpdate {
+  // The time zone that the images of a group need. Empty if they take that of their transaction.
+  using GroupOffset = std::optional<UtcOffset>;
+  struct RowChange {
     const TableEncoder* table = nullptr;
     std::string old_image;
     std::string new_image;
+    GroupOffset old_offset;
+    GroupOffset new_offset;
   };
 
-  void AddImages(Phase phase, const TableEncoder& table, std::string_view images);
-  void AddKeyUpdate(const TableEncoder& table);
+  void ChooseOffsets();
+  void AddImages(Phase phase, const TableEncoder& table, GroupOffset offset,
+                 std::string_view images);
+  void AddDeletionAndInsertion(const RowChange& change);
+  void AddKeyUpdate();
   Status SpillIfLarge();
 
   spill::ChunkSpiller* const spiller_;
-  std::map<std::pair<Phase, TableId>, RowGroup> groups_;
+  std::map<std::tuple<Phase, TableId, GroupOffset>, RowGroup> groups_;
   // The only update of a table that changes a unique key. Several can exchange their keys, so they
   // become deletions and insertions, and the entry is then empty.
-  std::map<TableId, std::optional<KeyUpdate>> key_updates_;
+  std::map<TableId, std::optional<RowChange>> key_updates_;
   size_t size_ = 0;
   size_t spilled_size_ = 0;  // The value of `size_` at the last spill.
   uint64_t event_size_ = 0;  // Of the events of `groups_`.
   Row old_row_;
   Row new_row_;
-  std::string old_image_;
-  std::string new_image_;
+  RowChange change_;
+  UtcOffset last_offset_ = 0;  // That of the transaction's last row that needs a time zone.
 };
 
 }  // namespace twinleaf::binlog

@@ -9,8 +9,12 @@
 #include <string_view>
 #include <utility>
 
+#include "base/errors.h"
+#include "binlog/mysql_definition.h"
+#include "ddl/definitions/statements.h"
 #include "ddl/names.h"
 #include "introspection/definition_text.h"
+#include "introspection/information_schema.h"
 #include "sql/formatter.h"
 #include "types/format.h"
 #include "types/row_encoding.h"
@@ -27,6 +31,7 @@ using introspection::Syntax;
 using introspection::TableElement;
 using sql::QuoteIdentifier;
 using Clauses = std::vector<std::string>;
+using ViewSources = decltype(catalog::View::sources);
 
 bool IsOmitted(std::string_view database) {
   return ddl::IsInternalName(database) || database == kReplicationDatabase;
@@ -104,7 +109,19 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
   return settings;
 }
 
-// The clauses of up to three ALTER TABLE statements.
+// Removes the constraints whose logged names are their own both before and after a RENAME TABLE,
+// which adapts those by itself.
+template <typename Constraint>
+void RemoveAdaptedConstraints(std::vector<Constraint>& old_constraints,
+                              std::vector<Constraint>& constraints) {
+  for (size_t i = std::min(old_constraints.size(), constraints.size()); i-- > 0;) {
+    if (old_constraints[i].name.starts_with('#') || constraints[i].name.starts_with('#')) continue;
+    old_constraints.erase(old_constraints.begin() + i);
+    constraints.erase(constraints.begin() + i);
+  }
+}
+
+// The clauses of consecutive ALTER TABLE statements.
 class TableAlteration {
  public:
   TableAlteration(const Table& old_table, const Table& new_table, bool ignores_constraints,
@@ -115,15 +132,21 @@ class TableAlteration {
     const auto new_elements = introspection::ListTableElements(RemoveDistribution(new_), syntax);
     const auto is_unchanged = [&](const TableElement& element, const auto& others) {
       return (ignores_constraints && element.is_constraint) ||
-             std::ranges::count(others, element.definition, &TableElement::definition) != 0;
+             (std::ranges::count(others, element.definition, &TableElement::definition) != 0 &&
+              !MayNameReplacedColumn(element));
     };
     for (const TableElement& element : old_elements) {
       if (is_unchanged(element, new_elements)) continue;
       (element.is_constraint ? first : main).push_back("DROP " + element.reference);
     }
+    bool has_fulltext_index = false;
     for (const TableElement& element : new_elements) {
       if (is_unchanged(element, old_elements)) continue;
-      (element.is_constraint ? last : main).push_back("ADD " + element.definition);
+      const bool is_separate = syntax_ == Syntax::kPortable &&
+                               element.definition.starts_with("FULLTEXT") &&
+                               std::exchange(has_fulltext_index, true);
+      Clauses& clauses = element.is_constraint ? last : is_separate ? separate : main;
+      clauses.push_back("ADD " + element.definition);
     }
     if (old_.collation != new_.collation) main.push_back("COLLATE=" + new_.collation);
     if (old_.comment != new_.comment) main.push_back("COMMENT=" + QuoteString(new_.comment));
@@ -138,11 +161,25 @@ class TableAlteration {
   // MySQL cannot drop and add a constraint of one name in the same statement.
   Clauses first;
   Clauses main;
+  Clauses separate;  // MySQL adds one full-text index at a time.
   Clauses last;
 
  private:
   std::string FormatColumn(const Column& column, TimeZone time_zone = {}) const {
     return introspection::FormatColumn({}, column, time_zone, syntax_);
+  }
+
+  // The same text then describes another element.
+  bool MayNameReplacedColumn(const TableElement& element) const {
+    return syntax_ == Syntax::kPortable &&
+           std::ranges::any_of(new_.columns, [&](const Column& column) {
+             if (column.is_hidden ||
+                 element.definition.find(QuoteIdentifier(column.name)) == std::string::npos) {
+               return false;
+             }
+             const std::optional<uint32_t> namesake = old_.FindColumn(column.name);
+             return namesake && namesake != FindSourceColumn(old_, new_, column);
+           });
   }
 
   void AddColumnClauses() {
@@ -184,8 +221,10 @@ class TableAlteration {
     Value value;
     ByteReader reader(column.initial_value);
     ReadValue(reader, &value);
-    return fmt::format("{} {} NULL DEFAULT '{}'", QuoteIdentifier(column.name),
-                       FormatType(column.type), FormatValue(value, column.type, time_zone_));
+    const bool is_nullable = column.type.nullable || syntax_ == Syntax::kRelease040;
+    return fmt::format("{} {} {} DEFAULT '{}'", QuoteIdentifier(column.name),
+                       FormatType(column.type), is_nullable ? "NULL" : "NOT NULL",
+                       FormatValue(value, column.type, time_zone_));
   }
 
   const Table& old_;
@@ -201,12 +240,14 @@ class StatementCollector {
 
   std::vector<SchemaStatement> CollectStatements() && {
     for (const auto& [name, database] : new_.databases()) AddDatabaseStatement(database);
+    AddStatementsOfInvalidatedViews();
     for (const auto& [name, database] : old_.databases()) AddDropStatements(database);
+    const std::set<TableId> repeating_ids = CollectConstraintNames();
     std::vector<std::pair<TablePointer, TablePointer>> changed_tables;
     std::vector<TablePointer> created_tables;
     for (const auto& [id, table] : new_.tables()) {
       const TablePointer old_table = FindVisibleTable(old_, id, version_);
-      if (old_table == table || !IsVisible(new_, id)) continue;
+      if ((old_table == table && !repeating_ids.contains(id)) || !IsVisible(new_, id)) continue;
       if (old_table == nullptr) {
         created_tables.push_back(table);
         continue;
@@ -215,10 +256,14 @@ class StatementCollector {
       if (QualifyName(*old_table) != QualifyName(*table)) renames_.emplace_back(old_table, table);
     }
     for (const auto& [old_table, table] : changed_tables) AddAlterStatements(*old_table, *table);
+    // A foreign key can involve several of the tables, so each kind of statement is added for all.
+    std::ranges::move(main_statements_, std::back_inserter(statements_));
     AddRenameStatement();
+    std::ranges::move(last_statements_, std::back_inserter(statements_));
     for (const TablePointer& table : created_tables) {
       AddStatement(table->database,
-                   introspection::FormatCreateTable(RemoveDistribution(*table), {}, GetSyntax()));
+                   introspection::FormatCreateTable(
+                       RemoveDistribution(AdaptTable(*table, new_names_)), {}, GetSyntax()));
     }
     for (const auto& [name, database] : new_.databases()) {
       for (const auto& [view_name, view] : database.views) AddViewStatement(view);
@@ -236,6 +281,27 @@ class StatementCollector {
     return FindVisibleTable(catalog, id, version_) != nullptr;
   }
 
+  // Returns the tables whose logged constraints can change although their definitions do not.
+  std::set<TableId> CollectConstraintNames() {
+    std::set<TableId> ids;
+    if (!HasSessionSettings()) return ids;
+    for (const auto& [catalog, names] : {std::pair(&old_, &old_names_), {&new_, &new_names_}}) {
+      for (const auto& [id, table] : catalog->tables()) {
+        if (IsVisible(*catalog, id)) names->AddTable(*table);
+      }
+      ids.insert(names->repeating_table_ids().begin(), names->repeating_table_ids().end());
+    }
+    return ids;
+  }
+
+  Table AdaptTable(Table table, const ConstraintNames& names) const {
+    if (!HasSessionSettings()) return table;
+    ShortenRow(table);
+    AddAutoIncrementIndex(table);
+    names.RenameRepeatedConstraints(table);
+    return table;
+  }
+
   void AddStatement(const std::string& database, std::string text, QuerySettings settings = {}) {
     if (!IsOmitted(database))
       statements_.push_back({database, std::move(text), std::move(settings)});
@@ -245,15 +311,18 @@ class StatementCollector {
     const catalog::Database* old_database = old_.FindDatabase(database.name);
     if (old_database != nullptr && old_database->collation == database.collation) return;
     const CollationInfo& collation = introspection::GetNamedCollation(database.collation);
-    AddStatement(database.name, fmt::format("{} DATABASE {} CHARACTER SET {} COLLATE {}",
-                                            old_database == nullptr ? "CREATE" : "ALTER",
-                                            QuoteIdentifier(database.name),
-                                            collation.character_set_name, collation.name));
+    AddStatement(
+        database.name,
+        fmt::format("{} DATABASE {} CHARACTER SET {} COLLATE {}",
+                    old_database == nullptr ? "CREATE" : "ALTER", QuoteIdentifier(database.name),
+                    collation.character_set_name, collation.name),
+        {.suppresses_use = HasSessionSettings()});
   }
 
   void AddDropStatements(const catalog::Database& database) {
     if (new_.FindDatabase(database.name) == nullptr) {
-      return AddStatement(database.name, "DROP DATABASE " + QuoteIdentifier(database.name));
+      return AddStatement(database.name, "DROP DATABASE " + QuoteIdentifier(database.name),
+                          {.suppresses_use = HasSessionSettings()});
     }
     for (const auto& [name, view] : database.views) {
       if (new_.FindView(database.name, name) != nullptr) continue;
@@ -283,13 +352,29 @@ class StatementCollector {
     QuerySettings settings{.sql_mode_flags = HasSessionSettings() ? kNoAutoValueOnZero : 0,
                            .time = values.statement_time};
     if (!values.time_zone.is_utc()) settings.time_zone = values.time_zone.GetName();
-    const TableAlteration alteration(old_table, table, ignores_constraints, values.time_zone,
-                                     GetSyntax());
-    for (const Clauses* clauses : {&alteration.first, &alteration.main, &alteration.last}) {
-      if (clauses->empty()) continue;
-      AddStatement(old_table.database,
-                   fmt::format("ALTER TABLE {} {}", name, fmt::join(*clauses, ", ")), settings);
+    Table old_definition = AdaptTable(old_table, old_names_);
+    Table definition = AdaptTable(table, new_names_);
+    if (ignores_constraints && HasSessionSettings()) {
+      RemoveAdaptedConstraints(old_definition.foreign_keys, definition.foreign_keys);
+      RemoveAdaptedConstraints(old_definition.checks, definition.checks);
     }
+    const TableAlteration alteration(old_definition, definition,
+                                     ignores_constraints && !HasSessionSettings(), values.time_zone,
+                                     GetSyntax());
+    const auto add = [&](const Table& target, const Clauses& clauses,
+                         std::vector<SchemaStatement>& statements) {
+      if (clauses.empty()) return;
+      (HasSessionSettings() ? statements : statements_)
+          .push_back({target.database,
+                      fmt::format("ALTER TABLE {} {}", QuoteIdentifier(target.name),
+                                  fmt::join(clauses, ", ")),
+                      settings});
+    };
+    add(old_table, alteration.first, statements_);
+    add(old_table, alteration.main, main_statements_);
+    for (const std::string& clause : alteration.separate)
+      add(old_table, {clause}, main_statements_);
+    add(HasSessionSettings() ? table : old_table, alteration.last, last_statements_);
   }
 
   void AddRenameStatement() {
@@ -317,15 +402,51 @@ class StatementCollector {
             (left.default_database == right.default_database && left.collation == right.collation));
   }
 
-  void AddViewStatement(const catalog::View& view) {
+  bool IsChanged(const catalog::View& view) const {
     const catalog::View* old_view = old_.FindView(view.database, view.name);
-    if ((old_view != nullptr && HaveSameStatement(*old_view, view)) ||
-        !added_views_.insert(&view).second) {
-      return;
+    return old_view == nullptr || !HaveSameStatement(*old_view, view);
+  }
+
+  // Returns what `view` reads in `catalog`, or nothing if MySQL could not create it there.
+  std::optional<ViewSources> FindSources(const catalog::View& view, const Catalog& catalog) const {
+    if (!HasSessionSettings()) return view.sources;
+    const auto plan = ddl::PlanView(view, catalog, introspection::FindVirtualTable);
+    for (const ErrorCode code : {errors::kUnknownTable, errors::kUnknownColumn,
+                                 errors::kUnknownDatabase, errors::kInvalidView}) {
+      if (HasErrorCode(plan.status(), code)) return std::nullopt;
     }
-    for (const auto& [database, name] : view.sources) {
+    if (!plan.ok()) return view.sources;
+    // A restored view does not store those of its own database.
+    ViewSources sources;
+    for (const auto& use : plan->table_uses) sources.emplace_back(use.database, use.name);
+    return sources;
+  }
+
+  // A view that is renamed together with its table can be created only before that.
+  void AddStatementsOfInvalidatedViews() {
+    for (const auto& [name, database] : new_.databases()) {
+      for (const auto& [view_name, view] : database.views) {
+        if (IsChanged(view) && old_.FindTable(name, view_name) == nullptr &&
+            !FindSources(view, new_) && FindSources(view, old_)) {
+          added_views_.insert(&view);
+          AddCreateViewStatement(view);
+        }
+      }
+    }
+  }
+
+  // Omits an invalid view, which RESTORE can bring back.
+  void AddViewStatement(const catalog::View& view) {
+    if (!IsChanged(view) || !added_views_.insert(&view).second) return;
+    const std::optional<ViewSources> sources = FindSources(view, new_);
+    if (!sources) return;
+    for (const auto& [database, name] : *sources) {
       if (const catalog::View* source = new_.FindView(database, name)) AddViewStatement(*source);
     }
+    AddCreateViewStatement(view);
+  }
+
+  void AddCreateViewStatement(const catalog::View& view) {
     Clauses columns(view.column_names.size());
     std::ranges::transform(view.column_names, columns.begin(), QuoteIdentifier);
     const bool uses_other_database = HasSessionSettings() && !IsOmitted(view.database) &&
@@ -351,7 +472,11 @@ class StatementCollector {
   const ClusterVersion version_;
   std::vector<std::pair<TablePointer, TablePointer>> renames_;
   std::set<const catalog::View*> added_views_;
+  ConstraintNames old_names_;
+  ConstraintNames new_names_;
   std::vector<SchemaStatement> statements_;
+  std::vector<SchemaStatement> main_statements_;
+  std::vector<SchemaStatement> last_statements_;
 };
 
 }  // namespace

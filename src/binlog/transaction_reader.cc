@@ -104,6 +104,9 @@ class SingleEntryCursor final : public Cursor {
 // Some tables, by the storage ids of their rows.
 class TableSet {
  public:
+  // `version` is that of the last schema change.
+  explicit TableSet(ClusterVersion version) : version_(version) {}
+
   // See TableEncoder for `required_position`.
   void AddTable(const catalog::TablePointer& table,
                 std::optional<uint32_t> required_position = std::nullopt) {
@@ -116,7 +119,8 @@ class TableSet {
     if (entry == tables_.end()) return nullptr;
     auto& [table, required_position, encoder] = entry->second;
     if (table->is_reference && partition != 0) return nullptr;
-    if (encoder == nullptr) encoder = std::make_unique<TableEncoder>(table, required_position);
+    if (encoder == nullptr)
+      encoder = std::make_unique<TableEncoder>(table, required_position, version_);
     return encoder.get();
   }
 
@@ -127,6 +131,7 @@ class TableSet {
     std::unique_ptr<TableEncoder> encoder;
   };
 
+  ClusterVersion version_;
   absl::flat_hash_map<catalog::StorageId, Entry> tables_;
 };
 
@@ -154,7 +159,7 @@ class TransactionReader {
   }
 
   void IndexTables() {
-    tables_ = {};
+    tables_ = TableSet(schema_.GetClusterVersion());
     for (const auto& [id, table] : schema_.catalog()->tables()) {
       if (FindLoggedTable(*schema_.catalog(), id) != nullptr) tables_.AddTable(table);
     }
@@ -233,7 +238,7 @@ class TransactionReader {
     }
     TL_RETURN_IF_ERROR(EmitNumberedRows(*old_catalog));
     // RESTORE fills its tables before it publishes them.
-    TableSet published_tables;
+    TableSet published_tables(schema_.GetClusterVersion());
     std::optional<TableId> first_id;
     for (const auto& [id, old_table] : old_catalog->tables()) {
       const catalog::TablePointer table = FindLoggedTable(*schema_.catalog(), id);
@@ -254,7 +259,7 @@ class TransactionReader {
       if (table == nullptr || table == old_table) continue;
       const std::optional<uint32_t> position = FindNumberedColumn(*old_table, *table);
       if (!position) continue;
-      TableSet numbered_table;
+      TableSet numbered_table(schema_.GetClusterVersion());
       numbered_table.AddTable(table, position);
       const catalog::Column& hidden_column =
           old_table->columns[*old_table->FindColumnById(table->columns[*position].id)];
@@ -331,7 +336,7 @@ class TransactionReader {
   const Stream& stream_;
   TransactionVisitor& visitor_;
   SchemaHistory schema_;
-  TableSet tables_;
+  TableSet tables_{schema_.GetClusterVersion()};
   spill::ChunkSpiller spiller_ = context_.CreateSpiller();
   RowEventBuilder rows_{&spiller_};
   Timestamp timestamp_ = 0;                 // Of the current commit.

@@ -188,6 +188,7 @@ catalog::ChangeSettings MakeChangeSettings(ChangeBuilder& builder) {
 // The versions, of which those that would change nothing are skipped:
 //   1. The old definition, with new columns hidden and new indexes delete-only. Rows are rewritten.
 //   2. New indexes and constraints are write-only. They are backfilled and validated.
+//      With a binary log, a further version freezes the added defaults that read columns.
 //      With a new primary key, a further version adds the table lock.
 //   3. The new definition, with old columns hidden and old indexes write-only. No way back.
 //   4. Old unique indexes are delete-only.
@@ -210,6 +211,7 @@ class TransitionPlanner {
     AddNumberingStartStep();
     TL_RETURN_IF_ERROR(AddPreparationStep());
     TL_RETURN_IF_ERROR(AddValidationStep());
+    TL_RETURN_IF_ERROR(AddStableDefaultStep());
     TL_RETURN_IF_ERROR(AddViewRetirementStep());
     TL_RETURN_IF_ERROR(AddLockStep());
     AddRollbackSteps();
@@ -250,6 +252,17 @@ class TransitionPlanner {
     return table;
   }
 
+  // A replica computes an added default from the row as it is at the publication. So until then,
+  // each write computes such a `column` again.
+  bool FollowsInputs(const Column& column) const {
+    if (!builder_.snapshot().has_binary_log || !transition_.computed_columns.contains(column.id) ||
+        column.IsGenerated() || !column.HasExpressionDefault()) {
+      return false;
+    }
+    const auto value = BindStoredExpression(*column.default_expression, new_);
+    return value.ok() && (*value)->HasAny(expression::kUsesColumns);
+  }
+
   StatusOr<Table> MergeNewParts(SchemaState index_state) const {
     Table merged = MergeHiddenParts(old_, SortForEvaluation(new_), index_state);
     merged.change_settings = settings_;
@@ -276,6 +289,10 @@ class TransitionPlanner {
       }
       TL_ASSIGN_OR_RETURN(const std::string value,
                           TranslateExpression(*column.default_expression, new_, merged));
+      if (FollowsInputs(column)) {
+        hidden.generation_expression = "(" + value + ")";
+        continue;
+      }
       hidden.generation_expression =
           fmt::format("coalesce({}, {})", sql::QuoteIdentifier(hidden.name), value);
       // During the rewrite, an update can move a row to a key that the rewrite has passed.
@@ -478,6 +495,23 @@ class TransitionPlanner {
     TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
                         catalog::DecodeTable(job_.steps().rbegin()->tables(0).definition()));
     return *table;
+  }
+
+  // The version before the publication must keep a value that a writer with the new definition has
+  // assigned, so it refuses an update that FollowsInputs() would apply.
+  Status AddStableDefaultStep() {
+    std::vector<Column> columns = new_.columns;
+    std::erase_if(columns, [this](const Column& column) { return !FollowsInputs(column); });
+    if (columns.empty()) return OkStatus();
+    TL_ASSIGN_OR_RETURN(Table table, CopyLastDefinition());
+    for (const Column& column : columns)
+      GetColumn(table, column.id).generation_mode = GenerationMode::kInsertion;
+    table.checks.push_back(
+        {std::string(execution::kStableDefaultCheckName), "true", true, SchemaState::kWriteOnly});
+    Step& step = *job_.add_steps();
+    step.set_is_reversible(true);
+    AddDefinition(table, step);
+    return OkStatus();
   }
 
   // Ends the reads of the materialized views that the new definition does not maintain.

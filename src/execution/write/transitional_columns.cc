@@ -84,7 +84,16 @@ Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_inser
       return MakeUnfinishedChangeError(*target.table,
                                        "a value does not fit the old type of its column");
     }
-    if (mode == GenerationMode::kInsertion && !is_insertion) continue;
+    if (mode == GenerationMode::kInsertion && !is_insertion) {
+      if (std::ranges::count(target.checks, kStableDefaultCheckName, &plan::Check::name) == 0)
+        continue;
+      Value expected;
+      const Status status = assignment.value->EvaluateForColumn(
+          slots, column.type, {column.name, row_number}, context, &expected);
+      if (status.ok() && expected == value) continue;
+      return MakeUnfinishedChangeError(*target.table,
+                                       "the update changes the default of an added column");
+    }
     if (assignment.value->kind() == expression::ExpressionKind::kColumn) {
       Value source;
       TL_RETURN_IF_ERROR(assignment.value->Evaluate(slots, context, &source));

@@ -19,6 +19,9 @@ inline constexpr std::string_view kReplacedDefaultCheckName = "replaced default 
 // A table with a check of this name generates no AUTO_INCREMENT value, because its new sequence may
 // be below those that writers with the previous definition have stored.
 inline constexpr std::string_view kPendingSequenceCheckName = "pending sequence ";
+// Marks a version whose updates must not change what a column with GenerationMode::kInsertion would
+// get as its default. A replica of the binary log computes that at the publication.
+inline constexpr std::string_view kStableDefaultCheckName = "stable default ";
 
 // Marks a version whose counter updates begin to share no row. In the next one they are ordinary
 // updates, which would make the transactions that share a row deadlock.

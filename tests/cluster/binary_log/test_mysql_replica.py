@@ -354,7 +354,6 @@ def test_replica_of_an_earlier_log_is_refused(start_cluster):
         wait_for_replica(replica, connection)
 
 
-@known_bug("journal/bugs/open/added-default-differs-on-replica.md", is_deterministic=False)
 def test_added_default_beside_updates_of_its_input(cluster, connection, database, replica):
     query(connection, "CREATE TABLE t (id INT PRIMARY KEY, price INT)")
     query(connection, f"INSERT INTO t VALUES {', '.join(f'({n}, 0)' for n in range(500))}")
@@ -371,25 +370,144 @@ def test_added_default_beside_updates_of_its_input(cluster, connection, database
         change.result()
     wait_for_replica(replica, connection)
     sql = f"SELECT SUM(doubled) FROM {database}.t"
-    expected, actual = query(connection, sql), query(replica, sql)
-    assert_known_bug_fixed(actual == expected, f"the replica has {actual} instead of {expected}")
+    assert query(replica, sql) == query(connection, sql)
 
 
-@known_bug("journal/bugs/open/binary-log-schema-statements.md")
-@pytest.mark.parametrize(
-    ("change", "error_number"),
-    [
-        ("ALTER TABLE parent RENAME COLUMN id TO code", 3734),
-        ("ALTER TABLE parent ADD FULLTEXT (title), ADD FULLTEXT (body)", 1795),
-    ],
-    ids=["referenced-column", "two-fulltext-indexes"],
+@pytest.mark.parametrize("key", ["PRIMARY KEY (id)", "PRIMARY KEY (id, day)", "KEY (day)"])
+def test_generated_values_have_the_time_zone_of_their_writer(connection, compare_replica, key):
+    query(
+        connection,
+        "CREATE TABLE t (id INT, n INT, created TIMESTAMP, day DATE AS (DATE(created)) STORED,"
+        f" text CHAR(19) AS (created) STORED, {key})",
+    )
+    for index, time_zone in enumerate(["+09:00", "-03:30", "+05:21", "Europe/Berlin", "+00:00"]):
+        query(connection, "SET time_zone = %s", time_zone)
+        # In Berlin, these rows have different offsets.
+        query(
+            connection,
+            "INSERT INTO t (id, created) VALUES (%s, '2020-07-05 00:30'), (%s, '2020-01-05 23:30')",
+            (2 * index, 2 * index + 1),
+        )
+        query(connection, "UPDATE t SET n = 1 WHERE id = %s", 2 * index - 1)
+    query(connection, "DELETE FROM t WHERE id = 2")
+    compare_replica()
+
+
+PARENT = "CREATE TABLE parent (id INT PRIMARY KEY, title TEXT, body TEXT)"
+NAMED_CONSTRAINTS = (
+    "(id INT PRIMARY KEY, CONSTRAINT positive CHECK (id > 0),"
+    " CONSTRAINT to_parent FOREIGN KEY (id) REFERENCES parent (id))"
 )
-def test_replica_accepts_the_logged_change(connection, replica, change, error_number):
-    query(connection, "CREATE TABLE child (id INT PRIMARY KEY)")
-    query(connection, "CREATE TABLE parent (id INT PRIMARY KEY, title TEXT, body TEXT)")
-    query(connection, "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent (id)")
+BACKUP = "BACKUP DATABASE {database} TO '{database}'"
+CHANGES_BY_NAME = {
+    "referenced-column": [
+        "CREATE TABLE child (id INT PRIMARY KEY)",
+        PARENT,
+        "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent (id)",
+        "ALTER TABLE parent RENAME COLUMN id TO code",
+    ],
+    "two-fulltext-indexes": [
+        PARENT,
+        "ALTER TABLE parent ADD FULLTEXT (title), ADD FULLTEXT (body)",
+    ],
+    "replaced-column": [
+        "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT, UNIQUE k (a), KEY by_c (c))",
+        "ALTER TABLE t DROP c, ADD c BIGINT, ADD KEY by_c (c)",
+        "ALTER TABLE t DROP a, RENAME COLUMN b TO a, ADD UNIQUE k (a)",
+        "ALTER TABLE t DROP KEY k, DROP KEY by_c",
+    ],
+    "time-in-primary-key": [
+        "CREATE TABLE t (id INT PRIMARY KEY)",
+        "INSERT INTO t VALUES (1)",
+        "ALTER TABLE t ADD c DATETIME NOT NULL DEFAULT NOW(), DROP PRIMARY KEY,"
+        " ADD PRIMARY KEY (id, c)",
+    ],
+    "view-renamed-with-its-table": [
+        PARENT,
+        "CREATE VIEW v AS SELECT id FROM parent",
+        "RENAME TABLE parent TO old_parent, v TO old_v",
+        "RENAME TABLE old_parent TO parent",
+    ],
+    "auto-increment-without-index": [
+        "CREATE TABLE t (tenant INT, id INT AUTO_INCREMENT, PRIMARY KEY (tenant, id))",
+        "INSERT INTO t (tenant) VALUES (1), (2)",
+        "ALTER TABLE t ADD KEY k (id)",
+        "ALTER TABLE t DROP KEY k",
+    ],
+    "repeated-constraint-names": [
+        PARENT,
+        *(f"CREATE TABLE {name} {NAMED_CONSTRAINTS}" for name in "abc"),
+        "CREATE TABLE copy LIKE a",
+        "RENAME TABLE b TO d, parent TO other_parent",
+        "DROP TABLE a",
+        "ALTER TABLE c DROP CHECK positive",
+        "ALTER TABLE d DROP FOREIGN KEY to_parent",
+        "ALTER TABLE c DROP FOREIGN KEY to_parent",
+    ],
+    "long-row": [
+        "CREATE TABLE t (id INT, a VARCHAR(10000) DEFAULT 'x', b VARCHAR(9000),"
+        " c VARBINARY(50000))",
+        "INSERT INTO t VALUES (1, REPEAT('a', 10000), 'b', 0xff)",
+        "UPDATE t SET b = 'c'",
+        "ALTER TABLE t DROP c, DROP b",
+        "UPDATE t SET a = 'd'",
+    ],
+    "restored-views": [
+        PARENT,
+        "CREATE TABLE former (id INT)",
+        "CREATE VIEW stale AS SELECT id FROM former",
+        "CREATE MATERIALIZED VIEW total AS SELECT COUNT(*) AS n FROM parent",
+        "CREATE VIEW ids AS SELECT id FROM parent",
+        "CREATE VIEW a_report AS SELECT id, n FROM ids, total",
+        "DROP TABLE former",
+        "INSERT INTO parent (id) VALUES (1)",
+        BACKUP,
+        "DROP DATABASE {database}",
+        "RESTORE DATABASE {database} FROM '{database}'",
+        "DROP VIEW {database}.stale",
+    ],
+    "restored-constraints": [
+        PARENT,
+        f"CREATE TABLE t {NAMED_CONSTRAINTS}",
+        "ALTER TABLE t ADD CHECK (id < 9)",
+        "INSERT INTO parent (id) VALUES (1)",
+        "INSERT INTO t VALUES (1)",
+        BACKUP,
+        "RESTORE TABLE t AS copy FROM '{database}'",
+        "RENAME TABLE t TO damaged",
+        "RESTORE TABLE t FROM '{database}'",
+        "DROP TABLE damaged",
+    ],
+}
+
+
+@pytest.mark.parametrize("name", CHANGES_BY_NAME)
+def test_replica_accepts_the_logged_changes(connection, database, compare_replica, name):
+    for statement in CHANGES_BY_NAME[name]:
+        query(connection, statement.format(database=database))
+    compare_replica()
+
+
+@pytest.mark.parametrize(
+    ("length", "expected_type"), [(65477, "varbinary(65477)"), (65478, "blob")]
+)
+def test_row_is_adapted_only_beyond_the_limit_of_mysql(
+    connection, database, replica, compare_replica, length, expected_type
+):
+    query(
+        connection,
+        f"CREATE TABLE t (a VARBINARY({length}), b INT, c DECIMAL(12,2), d DATETIME(3), e TEXT,"
+        " f JSON, g CHAR(3), h ENUM('x'), i BIT(9))",
+    )
+    query(connection, "INSERT INTO t (a) VALUES ('a')")
+    compare_replica()
+    assert describe_tables(replica, database)[0].split()[1] == expected_type
+
+
+@known_bug("journal/bugs/open/definition-exceeds-limits-of-replica.md")
+def test_replica_accepts_a_row_beyond_the_limit_of_innodb(connection, replica):
     wait_for_replica(replica, connection)
-    query(connection, change)
+    query(connection, f"CREATE TABLE t ({', '.join(f'c{i} BINARY(255)' for i in range(40))})")
     try:
         wait_for_replica(replica, connection)
     except AssertionError:
@@ -401,5 +519,5 @@ def test_replica_accepts_the_logged_change(connection, replica, change, error_nu
             replica, f"SET GLOBAL gtid_purged = CONCAT('+', {missing})", get_position(connection)[2]
         )
         query(replica, "START REPLICA")
-        assert_known_bug_fixed(number != error_number, f"the replica stops with error {number}")
+        assert_known_bug_fixed(number != 1118, f"the replica stops with error {number}")
         raise

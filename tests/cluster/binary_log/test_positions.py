@@ -8,7 +8,6 @@ import pytest
 
 from tests.cluster.binary_log.replica import get_position, list_gtid_numbers, read_log
 from tests.cluster.harness import query, wait_until
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 DECODED_ROWS = ("--verbose", "--base64-output=DECODE-ROWS")
 # Of Debezium, Maxwell and mysql-binlog-connector-java, with the last value of the first row.
@@ -159,7 +158,6 @@ def test_position_after_a_document_of_many_elements_needs_little_memory(start_cl
     assert cluster.get_peak_memory("aggregator-1") - initial_memory < 170 << 20
 
 
-@known_bug("journal/bugs/open/snapshot-follows-binary-log-position.md")
 def test_snapshot_of_debezium_has_the_rows_of_its_position(cluster, connection, database):
     query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
     with cluster.connect(database=database, autocommit=False) as connector:
@@ -172,14 +170,12 @@ def test_snapshot_of_debezium_has_the_rows_of_its_position(cluster, connection, 
         ):
             query(connector, statement)
         query(connection, "INSERT INTO t VALUES (1)")
-        rows = query(connector, "SELECT id FROM t")
-    assert_known_bug_fixed(rows == [], "the snapshot has a row from after its position")
+        assert query(connector, "SELECT id FROM t") == []
 
 
-@known_bug("journal/bugs/open/mysqlbinlog-replay-fails.md")
 def test_output_of_mysqlbinlog_uses_no_database_before_its_creation(cluster, connection):
     position = get_position(connection)
     query(connection, "CREATE DATABASE replayed")
     preceding_text, statement, _ = read_since(cluster, position).partition("CREATE DATABASE")
     assert statement
-    assert_known_bug_fixed("use `replayed`" not in preceding_text, "USE precedes CREATE DATABASE")
+    assert "use `replayed`" not in preceding_text

@@ -1,0 +1,117 @@
+#include "binlog/mysql_definition.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "binlog/column_encoding.h"
+#include "types/conversion.h"
+#include "types/utf8.h"
+
+namespace twinleaf::binlog {
+namespace {
+
+using catalog::Column;
+using catalog::Table;
+
+uint64_t GetMaxByteCount(const DataType& type) {
+  return uint64_t{type.length} * GetCollationInfo(type.collation).max_bytes_per_character;
+}
+
+// Returns the bytes that a column counts towards MySQL's limit.
+uint64_t GetColumnSize(const DataType& type) {
+  constexpr size_t kPointerSize = 8;
+  if (type.id == TypeId::kChar) return GetMaxByteCount(type);
+  if (type.id == TypeId::kVarchar)
+    return GetMaxByteCount(type) + (GetMaxByteCount(type) > 255 ? 2 : 1);
+  if (type.id == TypeId::kJson) return sizeof(uint32_t) + kPointerSize;
+  // That of a TEXT is its length field.
+  std::string image;
+  ByteWriter writer(&image);
+  WriteColumnValue(GetZeroValue(type), type, writer);
+  return image.size() + (type.id == TypeId::kText ? kPointerSize : 0);
+}
+
+uint64_t GetRowSize(const Table& table) {
+  uint64_t size = 0;
+  uint64_t nullable_count = 0;
+  for (const Column& column : table.columns) {
+    if (column.is_hidden) continue;
+    size += GetColumnSize(column.type);
+    nullable_count += column.type.nullable ? 1 : 0;
+  }
+  return size + (nullable_count + 7) / 8;
+}
+
+bool IsIndexedWithoutPrefix(const Table& table, uint32_t position) {
+  return std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
+    return !index.is_hidden && !index.is_fulltext &&
+           std::ranges::any_of(index.columns, [&](const catalog::IndexColumn& part) {
+             return part.position == position && part.prefix_length == 0;
+           });
+  });
+}
+
+// Calls `visit` with each visible constraint of `table`, and whether it is a check.
+void VisitConstraints(auto& table, auto visit) {
+  for (auto& key : table.foreign_keys) {
+    if (key.state == catalog::SchemaState::kPublic) visit(key, false);
+  }
+  for (auto& check : table.checks) {
+    if (check.state == catalog::SchemaState::kPublic) visit(check, true);
+  }
+}
+
+}  // namespace
+
+void ShortenRow(Table& table) {
+  constexpr uint64_t kMaxRowSize = 65535;
+  while (GetRowSize(table) > kMaxRowSize) {
+    DataType* longest = nullptr;
+    for (uint32_t i = 0; i < table.columns.size(); ++i) {
+      DataType& type = table.columns[i].type;
+      if (type.id == TypeId::kVarchar && !table.columns[i].is_hidden &&
+          (longest == nullptr || GetMaxByteCount(type) > GetMaxByteCount(*longest)) &&
+          !IsIndexedWithoutPrefix(table, i)) {
+        longest = &type;
+      }
+    }
+    if (longest == nullptr) return;
+    longest->length = GetMaxByteCount(*longest) > kTextLength ? kMediumTextLength : kTextLength;
+    longest->id = TypeId::kText;
+  }
+}
+
+void AddAutoIncrementIndex(Table& table) {
+  const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
+  if (!position || std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
+        return !index.is_hidden && index.columns[0].position == *position;
+      })) {
+    return;
+  }
+  table.indexes.push_back({.name = "#auto_increment", .columns = {{*position}}});
+}
+
+void ConstraintNames::AddTable(const Table& table) {
+  bool repeats_name = false;
+  VisitConstraints(table, [&](const auto& constraint, bool is_check) {
+    const Key key(table.database, is_check, ToLowerAscii(constraint.name));
+    repeats_name |= owner_ids_.try_emplace(key, table.id).first->second != table.id;
+  });
+  if (repeats_name) repeating_table_ids_.push_back(table.id);
+}
+
+void ConstraintNames::RenameRepeatedConstraints(Table& table) const {
+  VisitConstraints(table, [&](auto& constraint, bool is_check) {
+    if (owner_ids_.at({table.database, is_check, ToLowerAscii(constraint.name)}) == table.id)
+      return;
+    // A name has at most 64 characters, and those of one table often differ only at their ends.
+    constexpr size_t kMaxKeptSize = 52;
+    size_t start = constraint.name.size() - std::min(constraint.name.size(), kMaxKeptSize);
+    while ((constraint.name[start] & 0xc0) == 0x80) ++start;
+    constraint.name = fmt::format("#{}_{}", table.id, constraint.name.substr(start));
+  });
+}
+
+}  // namespace twinleaf::binlog
