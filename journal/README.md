@@ -119,30 +119,24 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Open bugs
 
 - [Some checks of accounts differ from MySQL's (open)](bugs/open/account-checks-differ-from-mysql.md)
-- [An added default that reads a column gives a replica other values (open)](bugs/open/added-default-differs-on-replica.md)
-- [A gap in the binary log makes all later positions unreadable (open)](bugs/open/binary-log-gap-ends-later-positions.md)
-- [Some logged schema changes stop a MySQL replica (open)](bugs/open/binary-log-schema-statements.md)
+- [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
-- [With the binary log on, a commit reads old rows on a leaf's event loop (open)](bugs/open/commit-reads-disk-on-loop.md)
-- [One damaged block ends the binary log (open)](bugs/open/damaged-block-ends-binary-log.md)
+- [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
 - [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
 - [A failing disk gives a spilled transaction an error that is not retryable (open)](bugs/open/failed-disk-error-is-not-retryable.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
-- [A read of gtid_executed ignores KILL (open)](bugs/open/gtid-executed-ignores-kill.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A long full-text search can exceed the memory budget (open)](bugs/open/long-fulltext-search-memory.md)
-- [A large or slow load ends the binary log (open)](bugs/open/long-load-ends-binary-log.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
-- [The output of mysqlbinlog fails at CREATE DATABASE (open)](bugs/open/mysqlbinlog-replay-fails.md)
 - [A newer dump makes a channel skip the rows of tables that were empty (open)](bugs/open/newer-dump-skips-rows-of-empty-tables.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
@@ -158,7 +152,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
-- [Debezium's snapshot is later than its position (open)](bugs/open/snapshot-follows-binary-log-position.md)
 - [A failover ends the snapshots that began during a large commit (open)](bugs/open/snapshot-lost-after-large-commit.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
@@ -279,12 +272,14 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: limits
 
+- [Abandoned readers of the binary log filled the memory of the leaves](bugs/fixed/limits/binary-log-cursors-fill-leaves.md)
 - [One JSON document took each aggregator past its memory limit](bugs/fixed/limits/binary-log-parses-large-document.md)
 - [The binary log stopped at a transaction that exceeded the aggregator's memory](bugs/fixed/limits/binary-log-stops-at-large-transaction.md)
 - [A bulk update ended the young snapshots of all tables](bugs/fixed/limits/bulk-update-ends-snapshots.md)
 - [A large cascade had to fit in memory](bugs/fixed/limits/cascade-does-not-spill.md)
 - [A catalog of many megabytes exceeded a small memory limit](bugs/fixed/limits/catalog-memory.md)
 - [A burst of wide commits caused failovers](bugs/fixed/limits/commit-burst-causes-failover.md)
+- [With the binary log on, a commit read old rows on a leaf's event loop](bugs/fixed/limits/commit-reads-disk-on-loop.md)
 - [Commits were refused or stuck at the fiber limit](bugs/fixed/limits/commits-refused-at-fiber-limit.md)
 - [Connections and their stacks exceeded the memory limit](bugs/fixed/limits/connection-memory.md)
 - [A full epoll set aborted the node](bugs/fixed/limits/epoll-limit.md)
@@ -436,9 +431,12 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: replication
 
+- [An added default that reads a column gave a replica other values](bugs/fixed/replication/added-default-differs-on-replica.md)
+- [REMOVE LEAF or a recent upgrade made the binary log unreadable](bugs/fixed/replication/binary-log-gap-ends-later-positions.md)
 - [The binary log omitted the values that a schema change computes](bugs/fixed/replication/binary-log-omits-computed-values.md)
 - [The binary log omitted the rows of RESTORE TABLE](bugs/fixed/replication/binary-log-omits-restored-table.md)
 - [The binary log omitted the settings of a schema change](bugs/fixed/replication/binary-log-omits-session-settings.md)
+- [Logged schema changes and restores stopped a MySQL replica](bugs/fixed/replication/binary-log-schema-statements.md)
 - [A cancelled takeover makes a solo leaf commit without its witnesses](bugs/fixed/replication/cancelled-takeover-leaves-gap.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
 - [A channel changed some logged values](bugs/fixed/replication/channel-changes-logged-values.md)
@@ -466,23 +464,29 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [CHECKSUM TABLE differed from MySQL's for equal rows](bugs/fixed/replication/checksum-differs-from-mysql.md)
 - [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
+- [One damaged block ended the binary log](bugs/fixed/replication/damaged-block-ends-binary-log.md)
 - [A solo leaf with a damaged block is never replaced](bugs/fixed/replication/damaged-solo-leaf-blocks-takeover.md)
 - [The check of a dump's position missed two kinds of newer dump](bugs/fixed/replication/dump-check-missed-newer-dumps.md)
 - [The check of a dump's position refused safe dumps](bugs/fixed/replication/dump-check-refused-safe-dumps.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
 - [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)
+- [A read of gtid_executed ignored KILL](bugs/fixed/replication/gtid-executed-ignores-kill.md)
 - [gtid_purged refused tagged GTIDs and long sets](bugs/fixed/replication/gtid-purged-refuses-sets.md)
 - [The commits of job threads left no evidence](bugs/fixed/replication/job-commits-leave-no-evidence.md)
 - [A restart after a large commit started a loop of failovers](bugs/fixed/replication/large-commit-failover-loop.md)
+- [A large or slow load ended the binary log](bugs/fixed/replication/long-load-ends-binary-log.md)
+- [The output of mysqlbinlog failed at CREATE DATABASE](bugs/fixed/replication/mysqlbinlog-replay-fails.md)
 - [A paused aggregator stopped a channel](bugs/fixed/replication/paused-aggregator-stops-channel.md)
 - [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
+- [A MySQL replica computed generated columns in UTC](bugs/fixed/replication/replica-computes-generated-values-in-utc.md)
 - [A replica resumed in a new binary log](bugs/fixed/replication/replica-resumes-in-new-log.md)
 - [CHECK REPLICAS reported equal copies as different during an index build](bugs/fixed/replication/replicas-differ-during-index-build.md)
 - [A leaf filled its disk with a saved copy, and never started again](bugs/fixed/replication/saved-copy-fills-disk.md)
 - [A diverged copy was never rebuilt although its saved file fitted](bugs/fixed/replication/saved-copy-needs-double-space.md)
 - [After a second dump, a channel skipped transactions](bugs/fixed/replication/second-dump-skips-transactions.md)
+- [Debezium's snapshot was later than its position](bugs/fixed/replication/snapshot-follows-binary-log-position.md)
 - [A leaf that was alone during an upgrade has no witness log](bugs/fixed/replication/solo-leaf-of-upgrade-has-no-witness-log.md)
 - [The process list showed SOURCE_PASSWORD](bugs/fixed/replication/source-password-in-process-list.md)
 - [A channel sent its password in clear text despite SOURCE_SSL = 1](bugs/fixed/replication/source-password-without-tls.md)

@@ -1,13 +1,12 @@
 # Some work takes a leaf past its memory limit (open)
 
-**Found by** independent model-run tests of the storage engine, takeovers, queries, the binary log and standbys.
+**Found by** independent model-run tests of the storage engine, takeovers, queries and standbys.
 
 **Symptom.** The figures are peaks of the resident size:
 
 - 40 updates of all of 3,200 partitions on one pair: 1,099 MiB of 320.
 - A takeover after a row of 16 MB was written in each of 32 partitions: 640 MiB of 256.
 - 80 clients that pause in a scan of rows of 300 KB: 327 MiB of 128.
-- A reader of the binary log that reconnects seven times a second: 769 MiB of 256. Position queries do the same.
 
 **Cause,** from reading the code. These buffers are limited by counts or not at all, and no budget is charged for them. In the
 same order:
@@ -15,6 +14,5 @@ same order:
 - Every branch of a commit copies and logs the list of all participants.
 - The `WitnessReplay` of every partition runs at once.
 - A paused scan keeps a read buffer and a block for each run.
-- A `ChangeLogService::LogCursor` stays for 15 to 30 s, with the last records of each partition.
 
 **Test.** No test shows this bug yet.
