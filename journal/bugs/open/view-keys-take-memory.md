@@ -8,4 +8,4 @@
 **Cause,** from reading the code. The first and the last key of each table file are in the manifest and in the slices, which are
 always in memory.
 
-**Test.** No test shows this bug yet.
+**Test.** `test_long_keys_of_a_view_are_not_in_the_list_of_table_files` is expected to fail.

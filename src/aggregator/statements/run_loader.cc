@@ -7,6 +7,7 @@
 
 #include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/planned_statement.h"
+#include "base/batch_limit.h"
 #include "base/errors.h"
 #include "base/interruption.h"
 #include "base/node_memory.h"
@@ -146,14 +147,22 @@ class RunPipeline {
       LeaveIdSection();
       const catalog::Table& table = pipeline_.table_;
       execution::RunBuilder builder(table, pipeline_.thread_.data_client().GetPartitionCount());
-      pipeline_.RunOnWorker([&] {
-        for (size_t offset = 0; offset < values.size(); offset += table.columns.size()) {
-          builder.AddRow(values.subspan(offset, table.columns.size()));
-        }
-        builder.Finish(pipeline_.load_id_, batch_.GetLines(), index_);
-      });
+      builder.set_max_fulltext_size(BatchLimit::GetMaxSize());
+      while (true) {
+        const uint64_t earlier_run_count = index_ + pipeline_.extra_run_count_;
+        pipeline_.RunOnWorker([&] {
+          for (; !values.empty(); values = values.subspan(table.columns.size()))
+            builder.AddRow(values.first(table.columns.size()));
+          builder.Finish(pipeline_.load_id_, batch_.GetLines(), earlier_run_count);
+        });
+        TL_RETURN_IF_ERROR(
+            ddl::StoreRuns(pipeline_.thread_.schema_service().resources(), table, builder));
+        if (!builder.HasRemainingEntries()) break;
+        ++pipeline_.extra_run_count_;
+        TL_RETURN_IF_ERROR(context_.check_interrupt());
+      }
       pipeline_.entry_count_ += builder.GetEntryCount();
-      return ddl::StoreRuns(pipeline_.thread_.schema_service().resources(), table, builder);
+      return OkStatus();
     }
 
     // Every batch must pass the section once, also after an error.
@@ -240,6 +249,7 @@ class RunPipeline {
   OrderedSection input_section_;
   OrderedSection id_section_;  // Ids are generated in the order of the file.
   uint64_t batch_count_ = 0;
+  uint64_t extra_run_count_ = 0;  // Beyond the first run of each batch.
   uint64_t entry_count_ = 0;
   size_t running_batch_count_ = 0;
   bool is_finished_ = false;

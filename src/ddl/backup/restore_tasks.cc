@@ -26,6 +26,8 @@ using catalog::TablePointer;
 constexpr size_t kBatchSize = size_t{2} << 20;
 // Each entry can become a block, and a transaction has a limit of keys.
 constexpr size_t kMaxBatchEntryCount = 100'000;
+// Of the full-text entries of one run. It must not depend on the node.
+constexpr size_t kMaxFulltextRunSize = size_t{4} << 20;
 constexpr uint64_t kEntriesPerYield = 4096;
 
 bool HasColumnTypes(const Row& row, const Table& table) {
@@ -93,10 +95,8 @@ class RunStorer {
     io::RunOnWorker(*attempt_.resources.environment.workers,
                     [&] { row_count = FillRuns(local_runs, scattered_runs); });
     TL_RETURN_IF_ERROR(row_count.status());
-    for (const execution::RunBuilder* runs : {&local_runs, &scattered_runs}) {
-      TL_RETURN_IF_ERROR(
-          RunWithRetries([&] { return StoreRuns(attempt_.resources, *fencing_table_, *runs); }));
-    }
+    TL_RETURN_IF_ERROR(StoreAllRuns(local_runs, /*is_scattered=*/false));
+    TL_RETURN_IF_ERROR(StoreAllRuns(scattered_runs, /*is_scattered=*/true));
     attempt_.report.set_row_count(attempt_.report.row_count() + *row_count);
     attempt_.report.set_entry_count(attempt_.report.entry_count() + local_runs.GetEntryCount() +
                                     scattered_runs.GetEntryCount());
@@ -128,14 +128,30 @@ class RunStorer {
       local_runs.AddRow(row);
       scattered_runs.AddRow(row);
     }
-    // The blocks of a run shrink with the number of runs that overlap it in a partition. Rows
-    // overlap only those of other tasks, and local entries only those of the same task.
-    // Each run has its own id, or two blocks that start with a repeated key would replace each
-    // other.
-    const uint64_t run_index = task_index + batch_count_ * context_.task_count();
-    local_runs.Finish(context_.load_id(), {run_index, run_index}, task_index + batch_count_);
-    scattered_runs.Finish(context_.load_id(), {run_index, run_index}, run_index);
     return row_count;
+  }
+
+  Status StoreAllRuns(execution::RunBuilder& runs, bool is_scattered) {
+    if (context_.splits_fulltext_runs()) runs.set_max_fulltext_size(kMaxFulltextRunSize);
+    const uint64_t task_index = attempt_.request.task().partition();
+    // Each batch has its own run id, or two blocks that start with a repeated key would replace
+    // each other.
+    const uint64_t run_index = task_index + batch_count_ * context_.task_count();
+    while (true) {
+      // The blocks of a run shrink with the number of runs that overlap it in a partition. Rows
+      // overlap only those of other tasks, and local entries only those of the same task.
+      const uint64_t earlier_run_count =
+          task_index +
+          (batch_count_ + extra_run_count_) * (is_scattered ? context_.task_count() : 1);
+      io::RunOnWorker(*attempt_.resources.environment.workers, [&] {
+        runs.Finish(context_.load_id(), {run_index, run_index}, earlier_run_count);
+      });
+      TL_RETURN_IF_ERROR(
+          RunWithRetries([&] { return StoreRuns(attempt_.resources, *fencing_table_, runs); }));
+      if (!runs.HasRemainingEntries()) return OkStatus();
+      ++extra_run_count_;
+      TL_RETURN_IF_ERROR(attempt_.check_cancellation());
+    }
   }
 
   Status RunWithRetries(absl::FunctionRef<Status()> run) const {
@@ -153,6 +169,7 @@ class RunStorer {
   std::string rows_;
   size_t batch_entry_count_ = 0;
   uint64_t batch_count_ = 0;
+  uint64_t extra_run_count_ = 0;  // Beyond the first runs of each batch.
   uint64_t row_key_count_ = 0;
   std::map<uint32_t, Int128> sequence_maxima_;  // By column position.
 };

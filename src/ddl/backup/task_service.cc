@@ -177,7 +177,11 @@ StatusOr<std::vector<TaskReport>> TaskService::RunTasks(const TaskContext& conte
                                                         std::span<const BackupTask> tasks,
                                                         size_t tasks_per_leaf,
                                                         ProgressHandler on_progress) {
-  return Dispatcher(*this, context, tasks, tasks_per_leaf).Run(on_progress);
+  // It is decided once, so that an upgrade cannot make the attempts of a task differ.
+  TaskContext common_context = context;
+  common_context.set_splits_fulltext_runs(resources_.transport->GetClusterVersion() >=
+                                          cluster_version::kSafetyFixes);
+  return Dispatcher(*this, common_context, tasks, tasks_per_leaf).Run(on_progress);
 }
 
 }  // namespace twinleaf::ddl

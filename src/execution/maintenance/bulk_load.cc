@@ -23,6 +23,9 @@ constexpr uint64_t kMaxLineCount = (uint64_t{1} << kLineCountBitCount) - 1;
 constexpr int kMaxStepCount = 32;
 constexpr uint64_t kEntriesPerYield = 1024;
 constexpr size_t kMaxCopiedRunSize = 1 << 20;
+constexpr size_t kRunEntryOverhead = 32;
+// The entries in their writer, in the encoded run and in its message.
+constexpr size_t kMemoryPerRunByte = 3;
 
 // Looks up ascending keys of one index.
 class KeyProbe {
@@ -160,14 +163,16 @@ void RunBuilder::AddRow(RowView row) {
   const auto partition_count = static_cast<uint32_t>(writers_.size());
   const PartitionId row_partition = primary_codec_.GetPartition(row, partition_count);
   for (const IndexCodec& codec : codecs_) {
+    const PartitionId partition =
+        codec.index().is_global ? codec.GetPartition(row, partition_count) : row_partition;
+    if (codec.index().is_fulltext) {
+      documents_.push_back({&codec, partition, Row(row.begin(), row.end())});
+      continue;
+    }
+    codec.EncodeKey(row, &key_);
     codec.EncodeValue(row, &value_);
-    access::RunWriter& writer =
-        writers_[codec.index().is_global ? codec.GetPartition(row, partition_count)
-                                         : row_partition];
-    codec.VisitKeys(row, &key_, [&] {
-      writer.AddEntry(key_, value_);
-      ++entry_count_;
-    });
+    writers_[partition].AddEntry(key_, value_);
+    ++entry_count_;
   }
   entry_count_ += view_logs_.size();
   if (view_logs_.empty()) return;
@@ -180,7 +185,27 @@ void RunBuilder::AddRow(RowView row) {
   }
 }
 
+void RunBuilder::AddFulltextEntries() {
+  for (size_t size = 0; !documents_.empty(); documents_.pop_front(), next_key_index_ = 0) {
+    const auto& [codec, partition, row] = documents_.front();
+    if (next_key_index_ == 0) document_keys_ = codec->EncodeFulltextKeys(row);
+    codec->EncodeValue(row, &value_);
+    for (; next_key_index_ < document_keys_.size(); ++next_key_index_) {
+      if (size >= max_fulltext_size_) return;
+      document_keys_.GetKey(next_key_index_, &key_);
+      writers_[partition].AddEntry(key_, value_);
+      ++entry_count_;
+      size += key_.size() + value_.size() + kRunEntryOverhead;
+      if (size > fulltext_memory_.size() / kMemoryPerRunByte)
+        fulltext_memory_.ForceResize(kMemoryPerRunByte * (size + kMaxBlockSize));
+    }
+  }
+}
+
+// Several calls share the id of their runs. So a block can replace another only if their first keys
+// are equal, which needs a repeated primary key, and the first runs report that.
 void RunBuilder::Finish(access::LoadId load_id, LineRange lines, uint64_t earlier_run_count) {
+  AddFulltextEntries();
   const uint64_t run_id =
       lines.first << kLineCountBitCount | std::min(lines.last - lines.first, kMaxLineCount);
   for (size_t i = 0; i < writers_.size(); ++i) {

@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_MAINTENANCE_BULK_LOAD_H_
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,7 +10,9 @@
 
 #include "access/data_session.h"
 #include "access/sorted_run.h"
+#include "base/node_memory.h"
 #include "catalog/table.h"
+#include "execution/fulltext_keys.h"
 #include "execution/table_codec.h"
 #include "execution/views/view_log.h"
 
@@ -37,21 +40,36 @@ class RunBuilder {
   RunBuilder(const catalog::Table& table, uint32_t partition_count,
              const std::vector<bool>& is_included = {});
 
+  // Limits the bytes of the full-text entries in the runs of one call of Finish(). Each of them
+  // repeats the primary key, so they can be hundreds of times as large as their rows.
+  void set_max_fulltext_size(size_t size) { max_fulltext_size_ = size; }
+
   // `row` has all columns.
   void AddRow(RowView row);
 
-  // `earlier_run_count` is the number of builders of the load that precede this one.
+  // Replaces the runs. Call it again while HasRemainingEntries(). `earlier_run_count` is the number
+  // of calls of the load that precede this one. Equal calls give equal runs.
   void Finish(access::LoadId load_id, LineRange lines, uint64_t earlier_run_count);
+  bool HasRemainingEntries() const { return !documents_.empty(); }
 
   // Returns the argument of StoreRun() for `partition`; empty if it gets no entry.
   std::string_view GetRun(PartitionId partition) const {
     return runs_[runs_.size() == 1 ? 0 : partition];
   }
 
-  // The number of entries in the runs of all partitions.
+  // The number of entries in the runs of all partitions so far.
   uint64_t GetEntryCount() const { return entry_count_ * copy_count_; }
 
  private:
+  // A row whose entries in one full-text index are not all in runs yet.
+  struct Document {
+    const IndexCodec* codec = nullptr;
+    PartitionId partition = 0;
+    Row row;
+  };
+
+  void AddFulltextEntries();
+
   const uint32_t copy_count_;  // Of each entry.
   uint64_t entry_count_ = 0;
   IndexCodec primary_codec_;
@@ -59,6 +77,12 @@ class RunBuilder {
   std::vector<ViewLogEncoder> view_logs_;
   std::vector<access::RunWriter> writers_;  // Only one for a reference table.
   std::vector<std::string> runs_;
+  size_t max_fulltext_size_ = SIZE_MAX;
+  std::deque<Document> documents_;
+  // Of the first document, unless `next_key_index_` is 0.
+  FulltextKeys document_keys_;
+  size_t next_key_index_ = 0;
+  MemoryReservation fulltext_memory_;
   std::string key_;
   std::string value_;
 };

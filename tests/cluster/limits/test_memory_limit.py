@@ -6,6 +6,7 @@ from tests.cluster.harness import query, write_with_retries
 from tests.cluster.limits.test_function_limits import OUT_OF_MEMORY
 from tests.cluster.recovery.test_multiple_failures import get_error_number
 from tests.faults.heavy_clients import measure_peak_memory
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 @pytest.fixture
@@ -103,3 +104,37 @@ def test_writes_prefetch_large_rows_within_the_limit(
     query(shop, f"CREATE TABLE notes (id INT PRIMARY KEY, {key})")
     run_within_limit(small_cluster, shop, statement, write_with_retries)
     assert query(shop, "SELECT COUNT(*) FROM documents")[0][0] == remaining_count
+
+
+def test_load_and_restore_of_a_fulltext_index_with_long_keys(small_cluster, shop, tmp_path):
+    row_count = 240
+    words = " ".join(f"w{index:03}" for index in range(500))
+    # The rows without words make the file long enough for a load through sorted runs.
+    lines = [f"{index}\t{index}\t{'.' * 20_000}\n" for index in range(900)]
+    lines += [f"0\t{index:x<750}\t{words}\n" for index in range(row_count)]
+    path = tmp_path / "pages.txt"
+    path.write_text("".join(lines))
+    keys = "PRIMARY KEY (site, url), SHARD KEY (site), FULLTEXT (body)"
+    query(shop, f"CREATE TABLE pages (site INT, url VARCHAR(750), body TEXT, {keys})")
+    with small_cluster.connect(local_infile=True) as loader:
+        load = f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE shop.pages"
+        run_within_limit(small_cluster, loader, load)
+    query(shop, "BACKUP DATABASE shop TO 'pages'")
+    run_within_limit(small_cluster, shop, "RESTORE DATABASE copy FROM 'pages'")
+    for database in ("shop", "copy"):
+        for word in ("w000", "w250", "w499"):
+            search = f"SELECT COUNT(*) FROM {database}.pages WHERE MATCH (body) AGAINST ('{word}')"
+            assert query(shop, search)[0][0] == row_count
+
+
+@known_bug("journal/bugs/open/view-keys-take-memory.md", is_deterministic=False)
+def test_long_keys_of_a_view_are_not_in_the_list_of_table_files(small_cluster, shop):
+    key_size = 500_000
+    query(shop, "CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB)")
+    for index in range(40):
+        body = f"CONCAT({index}, REPEAT('x', {key_size}))"
+        write_with_retries(shop, f"INSERT INTO t VALUES ({index}, {body})")
+    query(shop, "CREATE MATERIALIZED VIEW v AS SELECT body, COUNT(*) n FROM t GROUP BY body")
+    # A leaf keeps these lists in memory.
+    sizes = [path.stat().st_size for path in small_cluster.directory.glob("leaf-*/*/rows/tables")]
+    assert_known_bug_fixed(max(sizes) < key_size, f"the lists have {sizes} bytes")
