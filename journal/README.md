@@ -156,7 +156,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
-- [Some statements take an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
+- [A reader of the binary log takes an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
 - [UPDATE ... SET g = DEFAULT does not compute a generated column again (open)](bugs/open/update-to-default-keeps-generated-value.md)
@@ -286,6 +286,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A failed large statement kept its memory](bugs/fixed/limits/failed-statement-keeps-memory.md)
 - [Waiting transactions aborted both leaves](bugs/fixed/limits/fiber-limit.md)
 - [A search for a frequent word got error 1041](bugs/fixed/limits/frequent-word-exceeds-memory.md)
+- [Loads and restores of a full-text index exceeded the memory limit](bugs/fixed/limits/fulltext-runs-exceeded-memory.md)
 - [One full-text search failed both leaves of a pair](bugs/fixed/limits/fulltext-search-blocked-the-event-loop.md)
 - [Writing or indexing a long text caused failovers](bugs/fixed/limits/fulltext-write-blocked-the-event-loop.md)
 - [One function call exhausted a node's memory](bugs/fixed/limits/function-memory.md)
