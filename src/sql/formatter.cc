@@ -2,13 +2,13 @@
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
+#include <xxhash.h>
 
-#include <algorithm>
 #include <array>
-#include <map>
 #include <utility>
 
 #include "sql/grammar/rules.h"
+#include "types/collation.h"
 #include "types/format.h"
 #include "types/utf8.h"
 
@@ -65,12 +65,11 @@ struct ColumnName {
 };
 
 // An item without an alias is named by its text, which MySQL need not accept as a view's alias.
+// The name of every column of a table or view must pass, because its definition is elsewhere.
 bool IsValidColumnName(std::string_view name) {
   constexpr size_t kMaxLength = 64;
   return !name.empty() && !name.ends_with(' ') && CountCharacters(name) <= kMaxLength &&
-         std::ranges::none_of(name, [](char byte) {
-           return byte == '\0' || static_cast<uint8_t>(byte) >= 0xf0;  // MySQL's names are utf8mb3.
-         });
+         name.find('\0') == std::string_view::npos;
 }
 
 class Formatter {
@@ -91,10 +90,9 @@ class Formatter {
   void WritePart(const ColumnName& column) {
     if (!options_.is_portable || IsValidColumnName(column.name))
       return Write(Identifier{column.name});
-    const size_t number =
-        replaced_names_.try_emplace(ToLowerAscii(column.name), replaced_names_.size() + 1)
-            .first->second;
-    Write(Identifier{fmt::format("Name_exp_item_{}", number)});
+    // A counter could repeat a replacement that the query has from an earlier dump.
+    const std::string name = ConvertCase(column.name, LetterCase::kLower, kDefaultCollation);
+    Write(Identifier{fmt::format("Name_exp_{:016x}", XXH3_64bits(name.data(), name.size()))});
   }
 
   template <typename Node>
@@ -367,7 +365,7 @@ class Formatter {
       Write("nested path ");
       return WriteRowPath(column);
     }
-    Write(Identifier{column.name}, " ");
+    Write(ColumnName{column.name}, " ");
     if (!column.path) return Write("for ordinality");
     WriteColumnType(column.type);
     Write(column.is_exists ? " exists path " : " path ", MakeString(*column.path));
@@ -431,8 +429,8 @@ class Formatter {
   void WritePart(const LockingClause& locking) {
     if (locking.mode == LockingClause::Mode::kNone) return;
     Write(locking.mode == LockingClause::Mode::kShare ? " for share" : " for update");
-    if (!locking.tables.empty()) Write(" of ");
-    WriteNameList(locking.tables);
+    for (size_t i = 0; i < locking.tables.size(); ++i)
+      Write(i == 0 ? " of " : ",", Identifier{locking.tables[i]});
     constexpr std::array kNames = {"", " nowait", " skip locked"};
     Write(kNames[static_cast<size_t>(locking.wait)]);
   }
@@ -457,7 +455,6 @@ class Formatter {
 
   const FormatOptions& options_;
   std::string output_;
-  std::map<std::string, size_t> replaced_names_;  // Numbers the invalid names, in lower case.
 };
 
 }  // namespace

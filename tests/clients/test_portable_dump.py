@@ -8,6 +8,8 @@ import pytest
 
 from tests.cluster.harness import HOST, REPOSITORY_DIRECTORY, query, run_program
 
+LONG_ITEM = " + ".join(["1"] * 20)
+LONG_NAME = "n" * 64
 DEFINITIONS = {
     "r": "CREATE REFERENCE TABLE r (id INT PRIMARY KEY)",
     "t": "CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, GLOBAL KEY (id, a), SHARD KEY (a))",
@@ -108,7 +110,6 @@ def test_dump_of_all_databases_has_all_rows(start_cluster, mysql_port):
 
 
 def test_mysql_accepts_the_expressions_of_a_dump(cluster, connection, database, mysql_port):
-    long_item = " + ".join(["1"] * 20)
     statements = [
         "CREATE TABLE t (code CHAR(9), tags JSON, created TIMESTAMP,"
         " short CHAR(9) AS (TRIM(LEADING '0' FROM code)),"
@@ -118,7 +119,7 @@ def test_mysql_accepts_the_expressions_of_a_dump(cluster, connection, database, 
         "CREATE TABLE u (a INT, CONSTRAINT positive CHECK (a > 0))",
         "CREATE TABLE copy LIKE u",
         """INSERT INTO t (code, tags) VALUES ('010', '["010"]')""",
-        f"CREATE VIEW v AS SELECT *, 'a ', '' FROM (SELECT {long_item}, short, label,"
+        f"CREATE VIEW v AS SELECT *, 'a ', '' FROM (SELECT {LONG_ITEM}, short, label,"
         " TRIM(LEADING '0' FROM code) FROM t) d",
         "CREATE VIEW w AS SELECT CAST(created AT TIME ZONE '+00:00' AS DATETIME) AS utc FROM t",
     ]
@@ -138,6 +139,37 @@ def test_mysql_accepts_the_expressions_of_a_dump(cluster, connection, database, 
             query(target, "SET NAMES binary")
             query(target, "DROP TABLE t")
             query(target, definition)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        [
+            "CREATE TABLE t (`a😀` INT CHECK (`a😀` > 0), b INT AS (`a😀` + 1))",
+            "CREATE VIEW v AS SELECT `a😀` FROM t `t😀` FOR SHARE OF `t😀`",
+        ],
+        ["CREATE VIEW w AS SELECT '😀'", "CREATE VIEW v AS SELECT * FROM w"],
+        ["CREATE VIEW v AS SELECT * FROM JSON_TABLE('1', '$' COLUMNS (`a ` INT PATH '$')) j"],
+        ["CREATE VIEW v AS SELECT `É ` FROM (SELECT 1 AS `é `) d"],
+        [f"CREATE VIEW v AS SELECT * FROM (SELECT {LONG_ITEM}, 2 AS Name_exp_item_1) d"],
+        [
+            "CREATE TABLE t (a INT PRIMARY KEY, CONSTRAINT positive CHECK (a > 0))",
+            f"CREATE TABLE {LONG_NAME} LIKE t",
+            f"ALTER TABLE {LONG_NAME} ADD FOREIGN KEY (a) REFERENCES t (a)",
+            f"CREATE VIEW v AS SELECT * FROM {LONG_NAME}",
+        ],
+    ],
+    ids=["emoji-column", "emoji-item", "json-table", "letter-case", "collision", "constraints"],
+)
+def test_dump_with_unusual_names_loads(cluster, connection, database, statements):
+    for statement in statements:
+        query(connection, statement)
+    expected_rows = query(connection, "SELECT * FROM v")
+    options = ["--no-defaults", f"-h{HOST}", "-uroot", f"-P{cluster.mysql_ports[0]}"]
+    options.append("--default-character-set=utf8mb4")
+    dump = run_program("mysqldump", *options, "--add-drop-database", "-B", database)
+    run_program("mysql", *options, input=dump)
+    assert query(connection, f"SELECT * FROM {database}.v") == expected_rows
 
 
 @pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])

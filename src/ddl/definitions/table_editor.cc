@@ -49,6 +49,13 @@ bool HasName(const std::vector<Constraint>& constraints, std::string_view name) 
       constraints, [&](const Constraint& other) { return AreNamesEqual(other.name, name); });
 }
 
+// A generated name, TABLE_`infix`_N, can exceed the length limit. Its dump must load all the same.
+Status ValidateConstraintName(std::string_view name, const Table& table, std::string_view infix) {
+  const std::string prefix = fmt::format("{}_{}_", table.name, infix);
+  if (name.starts_with(prefix)) name.remove_prefix(prefix.size() - 1);
+  return ValidateName(name, NameKind::kIndex);
+}
+
 // Names the unnamed constraints of one statement TABLE_INFIX_N, as MySQL does. A replicated
 // statement refers to them by MySQL's names.
 class ConstraintNamer {
@@ -175,7 +182,7 @@ Status AddForeignKey(const sql::ForeignKeyDefinition& definition,
   if (key.name.empty()) {
     key.name = make_name();
   } else {
-    TL_RETURN_IF_ERROR(ValidateName(key.name, NameKind::kIndex));
+    TL_RETURN_IF_ERROR(ValidateConstraintName(key.name, table, "ibfk"));
   }
   if (HasName(table.foreign_keys, key.name)) {
     return MakeError(errors::kDuplicateForeignKey, "Duplicate foreign key constraint name '{}'",
@@ -220,7 +227,7 @@ Status AddCheck(const sql::CheckDefinition& definition, absl::FunctionRef<std::s
   if (check.name.empty()) {
     check.name = make_name();
   } else {
-    TL_RETURN_IF_ERROR(ValidateName(check.name, NameKind::kIndex));
+    TL_RETURN_IF_ERROR(ValidateConstraintName(check.name, table, "chk"));
   }
   if (HasName(table.checks, check.name)) {
     return MakeError(errors::kDuplicateCheck, "Duplicate check constraint name '{}'.", check.name);

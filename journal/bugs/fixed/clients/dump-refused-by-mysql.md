@@ -14,7 +14,7 @@
 stored. `CopyTable` generated no names, and only the child's columns of a foreign key were tested.
 
 **Fix.** Definitions are printed in a portable form, so those of earlier releases are too. An alias that MySQL refuses becomes
-`Name_exp_item_N` wherever it occurs, which leaves the names of the view's columns alone. The binary log has that form only for
+`Name_exp_HASH` wherever it occurs, which leaves the names of the view's columns alone. The binary log has that form only for
 changes from cluster version 6 on, because earlier ones must keep their bytes. `LIKE` numbers the checks as MySQL does, and a key
 to a `VIRTUAL` column gets error 3733. That key is still accepted with `foreign_key_checks = 0`, so that a dump of release 0.4.0
 loads. Checks that an earlier release has copied keep their names.
