@@ -111,13 +111,22 @@ Status RemoveOrderDependence(LogicalQuery& query, SlotTable& slots) {
     TL_ASSIGN_OR_RETURN(aggregate.function, MakeReproducible(aggregate.function, row_keys));
   }
   for (LogicalWindow& window : query.windows) {
+    // No condition is pushed below a window without keys, so its plans are equal.
+    const bool has_keys = !window.partition_keys.empty() || !window.order_keys.empty();
+    if (!is_sorted && has_keys && !query.rollup)
+      window.tie_breakers = query.is_grouped ? query.group_keys : row_keys;
+    // The rows then have one order, so MIN and MAX can return the first of equal texts, as in
+    // MySQL.
+    const bool has_total_order =
+        !window.tie_breakers.empty() && std::ranges::none_of(window.tie_breakers, has_equal_texts);
     for (plan::WindowFunction& function : window.functions) {
       if (function.aggregate == nullptr) continue;
+      const expression::FunctionId id = function.aggregate->call().function;
+      const bool is_extreme =
+          id == expression::FunctionId::kMin || id == expression::FunctionId::kMax;
+      if (has_total_order && is_extreme) continue;
       TL_ASSIGN_OR_RETURN(function.aggregate, MakeReproducible(function.aggregate, {}));
     }
-    // No condition is pushed below a window without keys, so its plans are equal.
-    if (is_sorted || (window.partition_keys.empty() && window.order_keys.empty())) continue;
-    if (!query.rollup) window.tie_breakers = query.is_grouped ? query.group_keys : row_keys;
   }
   return OkStatus();
 }
