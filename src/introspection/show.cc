@@ -191,7 +191,8 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
          {"Create Database", apply_dialect(FormatCreateDatabase(database, show.if_not_exists))}});
   }
   const catalog::TablePointer temporary = catalog.FindTemporaryTable(database.name, name);
-  if (const auto view = database.views.find(name); view != database.views.end() && !temporary) {
+  const bool hides_view = temporary != nullptr && show.kind != Kind::kCreateView;
+  if (const auto view = database.views.find(name); view != database.views.end() && !hides_view) {
     if (!session.IsReadable(database.name, name)) {
       return MakeError(errors::kTableAccessDenied,
                        "The definition of view '{}' needs the SELECT privilege", name);
