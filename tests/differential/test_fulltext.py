@@ -7,6 +7,7 @@ import pytest
 
 from tests.cluster.harness import query
 from tests.differential.outcome import connect, execute
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 # No prefix of a search starts two of them: MySQL's count of such words depends on its cache.
 WORDS = (
@@ -37,6 +38,11 @@ def generate_boolean_search(generator, depth=0):
             operand = generate_text(generator, 2 if kind == 3 else 1, "-.'")
         clauses.append(generator.choice(OPERATORS) + operand)
     return " ".join(clauses)
+
+
+def convert_phrase_to_lower_case(phrase):
+    """In a binary collation, MySQL finds no phrase of several words that has a capital letter."""
+    return phrase[0].lower() if " " in phrase[0] else phrase[0]
 
 
 def create_documents(port, collation, rows, is_mysql):
@@ -86,8 +92,7 @@ def test_searches_equal_those_of_mysql(suffix, mysql_port, cluster):
         is_boolean = index % 3 != 0
         search = generate_boolean_search(generator) if is_boolean else generate_text(generator, 4)
         if suffix == "bin":
-            # MySQL then finds no phrase with a capital letter, even in a row that consists of it.
-            search = re.sub(r'"[^"]*"', lambda phrase: phrase[0].lower(), search)
+            search = re.sub(r'"[^"]*"', convert_phrase_to_lower_case, search)
         literal = search.replace("'", "''")
         match = f"MATCH (a, b) AGAINST ('{literal}'{' IN BOOLEAN MODE' * is_boolean})"
         statements.append(f"SELECT id, ROUND({match}, 4) FROM d WHERE {match}")
@@ -101,3 +106,12 @@ def test_word_characters_equal_those_of_mysql(mysql_port, cluster):
     statements = ["SELECT id FROM d WHERE MATCH (a, b) AGAINST ('right')"]
     ports = [mysql_port, cluster.mysql_ports[0]]
     assert not find_differences(ports, "utf8mb4_0900_ai_ci", rows, statements)
+
+
+@known_bug("journal/bugs/open/fulltext-word-with-dotted-i.md")
+def test_word_with_a_dotted_capital_i_is_found_in_lower_case(mysql_port, cluster):
+    rows = [(1, ("İzmir", "")), (2, ("oak", ""))]
+    statements = ["SELECT id FROM d WHERE MATCH (a, b) AGAINST ('izmir')"]
+    ports = [mysql_port, cluster.mysql_ports[0]]
+    differences = find_differences(ports, "utf8mb4_0900_as_ci", rows, statements)
+    assert_known_bug_fixed(not differences, f"the rows differ: {differences}")

@@ -9,6 +9,25 @@
 #include "types/utf8.h"
 
 namespace twinleaf::fulltext {
+namespace {
+
+// InnoDB compares words in lower case, where U+0130 is a plain i. In the keys of a case-insensitive
+// collation, it is an accented one.
+bool HasPrefixIgnoringDottedI(std::string_view word, std::string_view prefix, Collation collation) {
+  constexpr std::string_view kDottedI = "\u0130";
+  if (word.find(kDottedI) == std::string_view::npos &&
+      prefix.find(kDottedI) == std::string_view::npos)
+    return false;
+  const auto make_key = [collation](std::string_view text) {
+    const std::string lower_case = ConvertCase(text, LetterCase::kLower, collation);
+    std::string key;
+    AppendWordKey({.text = lower_case}, collation, &key);
+    return key;
+  };
+  return HasPrefix(make_key(word), make_key(prefix));
+}
+
+}  // namespace
 
 using Operator = Clause::Operator;
 
@@ -163,7 +182,8 @@ void DocumentMatcher::CompareWord(const Word& word, uint32_t position) {
     const Term& term = query_.terms[index];
     Occurrences& found = occurrences_[index];
     if (term.is_prefix && !(has_only_ascii_terms_ && word.is_ascii) &&
-        !HasPrefix(get_key(), term.word_key)) {
+        !HasPrefix(get_key(), term.word_key) &&
+        !HasPrefixIgnoringDottedI(word.text, term.text, query_.collation)) {
       return;
     }
     if (found.needs_positions) found.positions.push_back(position);
