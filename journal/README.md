@@ -130,6 +130,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A failing disk gives a spilled transaction an error that is not retryable (open)](bugs/open/failed-disk-error-is-not-retryable.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
+- [A full-text search takes a dotted capital I as an accented letter (open)](bugs/open/fulltext-word-with-dotted-i.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
@@ -198,8 +199,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [After USE, two drivers wrote to the previous database](bugs/fixed/clients/driver-database-tracking.md)
 - [A driver's own statement could consume the error of a rolled-back transaction](bugs/fixed/clients/driver-statement-consumes-rollback-error.md)
 - [IPv4 clients of an IPv6 socket got the wrong account](bugs/fixed/clients/dual-stack-hosts.md)
+- [The dump of a table with a long name and a constraint did not load](bugs/fixed/clients/dump-has-long-constraint-names.md)
 - [mysqldump --all-databases wrote an empty dump](bugs/fixed/clients/dump-of-all-databases-was-empty.md)
 - [MySQL refused some definitions of a dump](bugs/fixed/clients/dump-refused-by-mysql.md)
+- [A dump with unusual names did not load](bugs/fixed/clients/dump-replaces-names-of-columns.md)
 - [Error messages contained raw bytes](bugs/fixed/clients/error-messages-have-raw-bytes.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
 - [SET GLOBAL stored the bits of a double](bugs/fixed/clients/global-double-variable.md)
@@ -597,6 +600,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
 - [Boolean searches with groups differed from MySQL's](bugs/fixed/sql/fulltext-group-order.md)
 - [A full-text prefix ignored accents in accent-sensitive collations](bugs/fixed/sql/fulltext-prefix-ignores-accents.md)
+- [A full-text prefix missed words with a dotted capital I](bugs/fixed/sql/fulltext-prefix-with-dotted-i.md)
 - [Text that a function creates ignored `collation_connection`](bugs/fixed/sql/function-result-collation.md)
 - [A column that became generated kept its values](bugs/fixed/sql/generated-column-kept-old-values.md)
 - [No search used a global key with a prefix](bugs/fixed/sql/global-prefix-key-unused.md)
@@ -675,7 +679,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A quotient differed from itself across a subquery](bugs/fixed/sql/subquery-quotient-digits.md)
 - [A SUM of quotients lost its extra digits](bugs/fixed/sql/sum-of-quotients.md)
 - [ALTER TABLE changed the rows of a temporary table](bugs/fixed/sql/temporary-alter-changed-rows.md)
-- [Two statements confused a temporary table with the name that it hides](bugs/fixed/sql/temporary-table-hides-name.md)
+- [Three statements confused a temporary table with the name that it hides](bugs/fixed/sql/temporary-table-hides-name.md)
 - [A time with a fraction was read as a date](bugs/fixed/sql/time-text-read-as-date.md)
 - [Time zone names were case-sensitive](bugs/fixed/sql/time-zone-name-case.md)
 - [One failed read made a time zone unknown](bugs/fixed/sql/time-zone-read-failure.md)
@@ -706,6 +710,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A row comparison with `RAND()` could not read a `ROLLUP` key or a computed group key](bugs/fixed/sql/volatile-comparison-of-rollup-key.md)
 - [A volatile derived table ran for each outer row](bugs/fixed/sql/volatile-derived-table.md)
 - [The left side of IN was evaluated for each item](bugs/fixed/sql/volatile-in-operand.md)
+- [A window in a common table returned another of several equal texts](bugs/fixed/sql/window-extreme-in-common-table.md)
 - [A quotient did not equal its own window maximum](bugs/fixed/sql/window-quotient-comparison.md)
 - [An UPDATE or DELETE read tables without SELECT](bugs/fixed/sql/write-reads-without-select.md)
 - [The year 0 was a leap year](bugs/fixed/sql/year-zero-calendar.md)
