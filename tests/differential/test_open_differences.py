@@ -17,15 +17,6 @@ def make_case(name, mark, *statements):
 # The last statement of each case differs.
 CASES = [
     make_case(
-        "update-to-default",
-        known_bug("journal/bugs/open/update-to-default-keeps-generated-value.md"),
-        "CREATE TABLE t (created TIMESTAMP, day DATE AS (DATE(created)) STORED)",
-        "INSERT INTO t (created) VALUES ('2020-01-01 23:00:00')",
-        "SET time_zone = '+09:00'",
-        "UPDATE t SET day = DEFAULT",
-        "SELECT day FROM t",
-    ),
-    make_case(
         "ssl-version",
         known_bug("journal/bugs/open/ssl-version-is-missing.md"),
         "SHOW STATUS LIKE 'Ssl_version'",

@@ -153,8 +153,15 @@ Status TargetWriter::LockFormerKey(RowView row) {
 Status TargetWriter::UpdateRow(RowView old_row, uint64_t row_number) {
   TL_RETURN_IF_ERROR(Assign(target_.assignments, row_number));
   if (IsRowInSlots(old_row)) {
-    ++counts_.unchanged;
-    return LockFormerKey(old_row);
+    // The same inputs give another generated value in another time zone.
+    for (const plan::Assignment& assignment : target_.automatic_assignments) {
+      if (target_.table->columns[assignment.column].IsGenerated())
+        TL_RETURN_IF_ERROR(Assign({&assignment, 1}, row_number));
+    }
+    if (target_.automatic_assignments.empty() || IsRowInSlots(old_row)) {
+      ++counts_.unchanged;
+      return LockFormerKey(old_row);
+    }
   }
   TL_RETURN_IF_ERROR(Assign(target_.automatic_assignments, row_number));
   TL_ASSIGN_OR_RETURN(const bool is_valid, CompleteRow(row_number, /*is_insertion=*/false));
