@@ -160,7 +160,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A reader of the binary log takes an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
-- [UPDATE ... SET g = DEFAULT does not compute a generated column again (open)](bugs/open/update-to-default-keeps-generated-value.md)
 - [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
 
 ## Fixed bugs: archive
@@ -691,6 +690,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [UPDATE ignored generated columns in its order and its reads](bugs/fixed/sql/update-ignored-generated-columns.md)
 - [The result of an UPDATE of a unique key depended on the shard key](bugs/fixed/sql/update-order.md)
 - [A subquery of an UPDATE read the statement's own writes](bugs/fixed/sql/update-reads-own-writes.md)
+- [UPDATE ... SET g = DEFAULT did not compute a generated column again](bugs/fixed/sql/update-to-default-keeps-generated-value.md)
 - [An upsert ignored the table of an assigned column](bugs/fixed/sql/upsert-qualifier.md)
 - [A subquery of an upsert read the wrong version of its table](bugs/fixed/sql/upsert-reads-own-writes.md)
 - [An INSERT read user variables of another row](bugs/fixed/sql/upsert-reads-variable.md)
