@@ -34,6 +34,9 @@ another pair, so they serve in both cases. The other side receives exactly the m
 It must then grant the lock, which may need neither the master nor any one pair. Refusing the `DROP USER` would only keep the account
 valid on all aggregators. A node that restarts in isolation is in the same position, unless every lock costs a disk write on every node.
 
+An independent model-run review confirmed this argument. Each remedy needs a lease that the isolated side renews with a majority, and
+the promise that one pair serves without a master and without the other pairs forbids that.
+
 So the product reports the condition:
 
 | Case | Report |

@@ -82,16 +82,20 @@ StatusOr<bool> SqlThread::ConfirmMetadata(uint64_t known_version) {
   return GetMetadata()->version() > known_version;
 }
 
+// A master needs longer to declare a silent node down, and then account statements skip it.
+constexpr Duration kConfirmationLifetime = std::chrono::milliseconds(500);
+
+bool SqlThread::HasConfirmedAccounts() {
+  const MonotonicTime now = GetTime();
+  return control().GetConfirmationTime() > now - kConfirmationLifetime ||
+         cluster_contact_expiry_time_ > now;
+}
+
 Status SqlThread::ConfirmAccounts() {
   // A poll waits for silent nodes, so the logins of this period share its result.
   constexpr Duration kContactLifetime = std::chrono::seconds(5);
-  // A master needs longer to declare a silent node down, and then account statements skip it.
-  constexpr Duration kConfirmationLifetime = std::chrono::milliseconds(500);
+  if (HasConfirmedAccounts()) return OkStatus();
   const MonotonicTime start_time = GetTime();
-  if (control().GetConfirmationTime() > start_time - kConfirmationLifetime ||
-      cluster_contact_expiry_time_ > start_time) {
-    return OkStatus();
-  }
   // The poll does not wait for the master.
   if (!SynchronizeMapWithVoters().ok() &&
       !(control().HasMaster() && FetchNewestMap() != Confirmation::kNone) &&

@@ -91,6 +91,8 @@ class SqlThread {
   // Fails with errors::kRetryable if those include neither a majority of the voters nor a leaf that
   // serves a partition.
   Status ConfirmAccounts();
+  // Returns whether ConfirmAccounts() would succeed without a request.
+  bool HasConfirmedAccounts();
 
   Status SubmitChange(topology::MapChange change);
 

@@ -37,6 +37,16 @@ SlotSet FindGroupedSubqueryInputs(const LogicalQuery& query, const SlotSet& vary
   return Subtract(grouped, ungrouped);
 }
 
+// The reader of a merged view may have no privilege on the table that `column` belongs to.
+std::string GetVisibleLabel(const Expression& column, const JoinGroup& from) {
+  for (const SourcePointer& source : from.sources) {
+    if (!ReadsAny(column, source->slots)) continue;
+    if (source->is_view && !source->merged_alias.empty()) return source->merged_alias + ".*";
+    if (source->kind == Source::Kind::kOuterJoin) return GetVisibleLabel(column, source->group);
+  }
+  return std::string(column->label());
+}
+
 Status CheckClause(const LogicalQuery& query, const SlotSet& varying, const ExpressionList& values,
                    std::string_view clause_name) {
   const SlotSet grouped_inputs = FindGroupedSubqueryInputs(query, varying);
@@ -49,13 +59,13 @@ Status CheckClause(const LogicalQuery& query, const SlotSet& varying, const Expr
                        "In aggregated query without GROUP BY, expression #{} of {} contains "
                        "nonaggregated column '{}'; this is incompatible with "
                        "sql_mode=only_full_group_by",
-                       i + 1, clause_name, column->label());
+                       i + 1, clause_name, GetVisibleLabel(column, query.from));
     }
     return MakeError(errors::kColumnNotGrouped,
                      "Expression #{} of {} is not in GROUP BY clause and contains nonaggregated "
                      "column '{}' which is not functionally dependent on columns in GROUP BY "
                      "clause; this is incompatible with sql_mode=only_full_group_by",
-                     i + 1, clause_name, column->label());
+                     i + 1, clause_name, GetVisibleLabel(column, query.from));
   }
   return OkStatus();
 }

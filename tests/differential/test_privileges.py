@@ -7,7 +7,9 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import HOST, query
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
+COM_RESET_CONNECTION = 31
 DATA_PRIVILEGES = ("SELECT", "INSERT", "UPDATE", "DELETE", "LOCK TABLES")
 SCHEMA_PRIVILEGES = ("CREATE", "DROP", "ALTER", "INDEX", "REFERENCES", "CREATE VIEW")
 PRIVILEGES = (*DATA_PRIVILEGES, *SCHEMA_PRIVILEGES, "SHOW VIEW")
@@ -50,6 +52,15 @@ DATA_STATEMENTS = """
     UPDATE other.t SET n = 1 WHERE id = 1
     UPDATE other.t SET n = 1 ORDER BY id LIMIT 1
     UPDATE own.t SET n = (SELECT MAX(n) FROM other.t)
+    UPDATE other.t SET n = (SELECT MAX(n) FROM own.t)
+    UPDATE other.t b SET n = (SELECT MAX(n) FROM own.t a WHERE a.id = b.id)
+    UPDATE other.t b, own.t a SET b.n = a.n WHERE a.id = 1
+    UPDATE other.t b JOIN own.t a USING (id) SET b.n = 1
+    UPDATE other.t b LEFT JOIN own.t a ON a.id = b.id SET b.n = a.n
+    UPDATE other.t b, LATERAL (SELECT b.n + 1 AS m) d SET b.n = d.m
+    UPDATE other.t b, other.t c SET b.n = c.n
+    DELETE FROM other.t WHERE EXISTS (SELECT 1 FROM own.t)
+    DELETE FROM other.t WHERE EXISTS (SELECT 1 FROM own.t a WHERE a.id = other.t.id)
     UPDATE own.t a, other.t b SET a.n = 1
     UPDATE own.t a JOIN other.t b ON a.id = b.id SET b.n = 1
     UPDATE own.t, other.constant SET n = code
@@ -146,8 +157,11 @@ def test_data_statements_need_the_privileges_of_mysql(cluster, mysql_port, grant
         (cluster.mysql_ports[0], mysql_port), grantee, statements, missing_sets
     )
     assert only_mysql == set()
-    # This reveals whether the table has rows.
-    assert only_twinleaf == {("UPDATE own.t a, other.t b SET a.n = 1", "SELECT")}
+    # These reveal whether the table has rows, and which keys it has.
+    assert only_twinleaf == {
+        ("UPDATE own.t a, other.t b SET a.n = 1", "SELECT"),
+        ("UPDATE other.t b JOIN own.t a USING (id) SET b.n = 1", "SELECT"),
+    }
 
 
 def test_schema_changes_need_the_privileges_of_mysql(cluster, mysql_port):
@@ -201,6 +215,30 @@ def test_grant_on_a_current_database_named_like_the_wildcard_is_not_global(clust
         query(root, "DROP DATABASE `*`")
 
 
+def test_repeated_grant_of_a_role_replaces_its_admin_option(cluster, mysql_port):
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        with create_schema(port) as root:
+            query(root, "GRANT staff TO clerk WITH ADMIN OPTION")
+            query(root, "GRANT staff TO clerk")
+            assert "ADMIN OPTION" not in str(query(root, "SHOW GRANTS FOR clerk"))
+
+
+def test_read_only_refuses_a_write_lock(cluster, mysql_port):
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        with (
+            create_schema(port) as root,
+            pymysql.connect(host=HOST, port=port, user="clerk") as clerk,
+        ):
+            query(root, "SET GLOBAL read_only = ON")
+            try:
+                with pytest.raises(pymysql.MySQLError, match="1290"):
+                    query(clerk, "LOCK TABLES own.t WRITE")
+                query(clerk, "LOCK TABLES own.t READ")
+            finally:
+                query(clerk, "UNLOCK TABLES")
+                query(root, "SET GLOBAL read_only = OFF")
+
+
 def test_host_pattern_comes_before_any_host(cluster, mysql_port):
     for port in (mysql_port, cluster.mysql_ports[0]):
         with create_schema(port) as root:
@@ -239,3 +277,42 @@ def test_change_of_the_plugin_does_not_succeed_with_the_old_password(cluster):
         query(root, f"{statement} BY 'old'")
         with pytest.raises(pymysql.NotSupportedError, match="expired passwords"):
             query(root, statement)
+
+
+def test_reset_of_a_connection_keeps_the_active_roles(cluster, mysql_port):
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        with create_schema(port), pymysql.connect(host=HOST, port=port, user="clerk") as clerk:
+            query(clerk, "SET ROLE NONE")
+            clerk._execute_command(COM_RESET_CONNECTION, b"")
+            clerk._read_ok_packet()
+            assert query(clerk, "SELECT CURRENT_ROLE()") == [("NONE",)]
+
+
+def test_latin1_client_logs_in_with_its_own_name_and_password(cluster):
+    with cluster.connect(charset="latin1") as root:
+        query(root, "CREATE USER jörg IDENTIFIED BY 'grüße'")
+        with cluster.connect(user="jörg", password="grüße", charset="latin1") as session:
+            assert query(session, "SELECT CURRENT_USER()") == [("jörg@%",)]
+        query(root, "DROP USER jörg")
+
+
+@known_bug("journal/bugs/open/account-checks-differ-from-mysql.md")
+def test_new_account_does_not_hide_the_last_administrator(cluster):
+    with cluster.connect() as root:
+        with contextlib.suppress(pymysql.OperationalError):
+            query(root, "CREATE USER root@localhost")
+        with cluster.connect() as session:
+            [(grant,), *_] = query(session, "SHOW GRANTS")
+        query(root, "DROP USER IF EXISTS root@localhost")
+    assert_known_bug_fixed("ALL PRIVILEGES" in grant, f"root has only {grant}")
+
+
+@known_bug("journal/bugs/open/account-checks-differ-from-mysql.md")
+def test_view_without_tables_needs_its_definer(cluster):
+    with create_schema(cluster.mysql_ports[0]) as root:
+        query(root, "CREATE DEFINER = missing VIEW own.constant AS SELECT 1")
+        try:
+            rows = query(root, "SELECT * FROM own.constant")
+        except pymysql.OperationalError:
+            rows = None
+    assert_known_bug_fixed(rows is None, f"the view returns {rows}")

@@ -184,7 +184,10 @@ Status CheckGrantOption(const Account& account, const Account::Grant& grant) {
 }
 
 bool IsVisible(const Account& account, std::string_view database, std::string_view table) {
-  if (GetPrivileges(account, database, table) & privilege::kAllOnObject) return true;
+  // As in MySQL, these two show a database, but not its tables.
+  const Privileges ignored =
+      table == kAnyObject ? 0 : privilege::kCreateTemporaryTables | privilege::kLockTables;
+  if (GetPrivileges(account, database, table) & privilege::kAllOnObject & ~ignored) return true;
   return table == kAnyObject &&
          std::ranges::any_of(account.grants(), [&](const Account::Grant& grant) {
            return (grant.privileges() & privilege::kAllOnObject) != 0 &&
@@ -287,6 +290,14 @@ std::vector<std::string> FormatGrants(const Account& account, const Account& acc
                                is_admin ? " WITH ADMIN OPTION" : ""));
   }
   return rows;
+}
+
+std::string SerializeCredentials(Account account) {
+  account.clear_grants();
+  account.clear_roles();
+  account.clear_max_connection_count();
+  account.clear_format_version();
+  return account.SerializeAsString();
 }
 
 bool IsLoopbackHost(std::string_view host) { return host.starts_with("127.") || host == "::1"; }

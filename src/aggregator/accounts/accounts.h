@@ -116,6 +116,8 @@ std::vector<std::string> FormatGrants(const Account& account, const Account& acc
 
 bool IsLoopbackHost(std::string_view host);
 std::string MakeAccountKey(std::string_view name, std::string_view host);
+// Returns the parts of `account` that decide whether a login succeeds.
+std::string SerializeCredentials(Account account);
 
 // The accounts of one catalog version.
 class AccountDirectory {

@@ -4,9 +4,18 @@
 
 #include "base/errors.h"
 #include "mysql/password.h"
+#include "types/latin1.h"
 
 namespace twinleaf::aggregator {
 namespace {
+
+// Some clients announce latin1, and send the bytes of a UTF-8 name.
+const Account* FindAccount(const mysql::LoginRequest& request, const Identity& identity,
+                           const Metadata& metadata) {
+  const Account* account = metadata.accounts.FindForLogin(request.user, identity.client_host);
+  if (account != nullptr || !IsLatin1(FindCollationById(request.collation_id))) return account;
+  return metadata.accounts.FindForLogin(DecodeLatin1(request.user), identity.client_host);
+}
 
 mysql::ScrambleResult VerifyAccount(const Account* account, std::string_view nonce,
                                     std::string_view scramble, const Identity& identity,
@@ -54,17 +63,18 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
     TL_RETURN_IF_ERROR(channel.ReadMessage(&scramble));
   }
   MetadataPointer metadata = thread.GetMetadata();
-  const Account* account = metadata->accounts.FindForLogin(request.user, identity->client_host);
+  const Account* account = FindAccount(request, *identity, *metadata);
   // An aggregator that is partitioned from the cluster cannot know whether the account still
   // exists, and has no rows to give. It admits only administrators, who need it to diagnose the
   // failure.
-  identity->is_confirmed = account == nullptr || !IsAdministrator(*account);
-  if (identity->is_confirmed) TL_RETURN_IF_ERROR(thread.ConfirmAccounts());
+  const bool is_confirmed =
+      account == nullptr || !IsAdministrator(*account) || thread.HasConfirmedAccounts();
+  if (is_confirmed) TL_RETURN_IF_ERROR(thread.ConfirmAccounts());
   mysql::ScrambleResult result{};
   // The account may just have been created or changed through another aggregator.
   do {
     metadata = thread.GetMetadata();
-    account = metadata->accounts.FindForLogin(request.user, identity->client_host);
+    account = FindAccount(request, *identity, *metadata);
     result = VerifyAccount(account, nonce, scramble, *identity, thread.options());
   } while (result == mysql::ScrambleResult::kRejected &&
            thread.SynchronizeMetadata(metadata->version()).value_or(false));
@@ -95,6 +105,7 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
   TL_RETURN_IF_ERROR(
       thread.server().connection_limiter.RegisterConnection(*account, identity->connection_id));
   identity->user = account->name();
+  if (!is_confirmed) identity->unconfirmed_credentials = SerializeCredentials(*account);
   identity->account_id = account->id();
   identity->account_host = account->host();
   return OkStatus();

@@ -442,7 +442,14 @@ void ClientConnection::RunCommand(std::string_view message) {
       return LogIn(mysql::ParseChangeUser(arguments, capabilities_));
     case Command::kResetConnection: {
       const std::string database(session_->GetDatabase());
+      RoleSet roles = session_->active_roles();
       StartSession(Identity(session_->identity()));
+      session_
+          ->RunCommand([&] {
+            session_->ActivateRoles(std::move(roles));
+            return OkStatus();
+          })
+          .IgnoreError();
       if (!database.empty()) session_->set_database(database);
       return SendStatus(OkStatus());
     }

@@ -236,6 +236,7 @@ Status DumpBinaryLog(std::string_view arguments, bool has_gtids, Session& sessio
   const auto check_privilege = [&] {
     return CheckPrivileges(session.account(), privilege::kReplicationSlave);
   };
+  TL_RETURN_IF_ERROR(session.ConfirmAccount());
   StatusOr<Stream> stream = FindStream(session);
   TL_RETURN_IF_ERROR(check_privilege());
   TL_ASSIGN_OR_RETURN(binlog::DumpRequest request, binlog::ParseDumpRequest(arguments, has_gtids));

@@ -115,6 +115,13 @@ Status StartOrStopChannels(const ReplicationStatement& statement, Session& sessi
                     : OkStatus();
   }
   InternalSession internal_session(&session.thread(), MakeApplierIdentity(session));
+  // A running channel has only the default roles, so only they may admit its start.
+  if (!is_start) {
+    TL_RETURN_IF_ERROR(internal_session.session().RunCommand([&] {
+      internal_session.session().ActivateRoles(session.active_roles());
+      return OkStatus();
+    }));
+  }
   TL_RETURN_IF_ERROR(CreateProgressTables(internal_session));
   TL_RETURN_IF_ERROR(
       session.ChangeCatalog([&](const Metadata&, catalog::CatalogEditor& editor) -> Status {

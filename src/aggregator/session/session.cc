@@ -170,13 +170,19 @@ void Session::RestrictToOwnConnections(Privileges privilege, PeerRequest* reques
 }
 
 Status Session::ConfirmAccount() {
-  if (identity_.is_confirmed) return OkStatus();
+  if (!identity_.unconfirmed_credentials) [[likely]] {
+    return OkStatus();
+  }
   TL_RETURN_IF_ERROR(thread_->ConfirmAccounts());
-  const Account* current =
-      thread_->GetMetadata()->accounts.Find(identity_.user, identity_.account_host);
-  identity_.is_confirmed = true;
-  if (current == nullptr || current->id() != identity_.account_id) {
-    account_ = &Account::default_instance();
+  const MetadataPointer metadata = thread_->GetMetadata();
+  const Account* current = metadata->accounts.Find(identity_.user, identity_.account_host);
+  const auto credentials = std::exchange(identity_.unconfirmed_credentials, std::nullopt);
+  if (current == nullptr || SerializeCredentials(*current) != credentials) {
+    identity_.account_id = (*thread_->environment().random)();
+    ActivateRoles({});
+  } else if (FormatGrants(*current, *current) !=
+             FormatGrants(GetStoredAccount(), GetStoredAccount())) {
+    return MakeError(errors::kRetryable, "The account's privileges have changed; try again");
   }
   return OkStatus();
 }
@@ -378,9 +384,11 @@ StatusOr<Value> Session::GetSystemVariable(sql::VariableScope scope, std::string
 }
 
 Status Session::CheckVisible(const sql::TableName& name) const {
+  if (metadata_->catalog->FindTemporaryTable(name.database, name.name) != nullptr) {
+    return OkStatus();
+  }
   // RESTORE fills such a table, and assumes that nothing else writes it.
-  if ((ddl::IsInternalName(name.database) || ddl::IsInternalName(name.name)) &&
-      metadata_->catalog->FindTemporaryTable(name.database, name.name) == nullptr) {
+  if (ddl::IsInternalName(name.database) || ddl::IsInternalName(name.name)) {
     return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", name.database,
                      name.name);
   }

@@ -34,8 +34,8 @@ struct Identity {
   uint64_t account_id = 0;
   std::string client_host;
   bool uses_tls = false;
-  // See Session::ConfirmAccount().
-  bool is_confirmed = true;
+  // Until Session::ConfirmAccount() has succeeded, what the login has accepted.
+  std::optional<std::string> unconfirmed_credentials;
   // mysqldump takes any error of SHOW TABLES for an empty database, and exits with 0. So its
   // catalog is confirmed by the preceding COM_INIT_DB, whose failure ends the dump.
   bool is_dump_program = false;
@@ -126,8 +126,9 @@ class Session final : public expression::SessionAccess,
   Status CheckServerIsWritable() const;
   // Makes `*request` cover only this user's connections, unless the account has `privilege`.
   void RestrictToOwnConnections(Privileges privilege, PeerRequest* request);
-  // An administrator logs in without the cluster's confirmation that the account still exists. This
-  // gets it, before the use of a privilege that needs no other node.
+  // An administrator can log in without the cluster's confirmation of the account. This gets it,
+  // and must precede each use of a privilege. If the credentials were obsolete, the session then
+  // counts as that of a dropped account.
   Status ConfirmAccount();
   // As in SqlThread. Then waits for the other aggregators, and warns of those that may lack the
   // change.

@@ -8,6 +8,27 @@
 #include "mysql/password.h"
 
 namespace twinleaf::aggregator {
+namespace {
+
+// A role's name may by now belong to another account, whose privileges `account` never had.
+void RemoveForeignRoles(const AccountDirectory& backup, const AccountDirectory& current,
+                        Account& account, std::vector<Status>& warnings) {
+  for (const AccountName& name : ListGrantedRoles(account)) {
+    const Account* former = backup.Find(name.user, name.host);
+    const Account* role = current.Find(name.user, name.host);
+    if (former == nullptr || role == nullptr || (role->id() != 0 && role->id() == former->id()) ||
+        FormatGrants(*role, *role) == FormatGrants(*former, *former)) {
+      continue;
+    }
+    RemoveRole(name, account);
+    warnings.push_back(
+        MakeError(errors::kRoleNotGranted,
+                  "{} is not granted to {}, because that name belongs to another account now",
+                  name.Quote(), AccountName{account.name(), account.host()}.Quote()));
+  }
+}
+
+}  // namespace
 
 StatusOr<std::map<std::string, std::string>> ExportAccounts(Session& session) {
   session.SynchronizeMetadata();
@@ -25,9 +46,11 @@ Status ImportAccounts(const std::map<std::string, std::string>& entries, Session
   state.mutable_entries()->insert(entries.begin(), entries.end());
   TL_ASSIGN_OR_RETURN(const AccountDirectory backup, AccountDirectory::Decode(state));
   std::vector<Status> notes;
+  std::vector<Status> warnings;
   TL_RETURN_IF_ERROR(
       session.ChangeCatalog([&](const Metadata& metadata, catalog::CatalogEditor& editor) {
         notes.clear();
+        warnings.clear();
         for (auto [key, account] : backup.accounts()) {
           if (metadata.accounts.accounts().contains(key)) {
             notes.push_back(MakeError({3163, "HY000"}, "Authorization ID '{}'@'{}' already exists.",
@@ -35,11 +58,13 @@ Status ImportAccounts(const std::map<std::string, std::string>& entries, Session
           } else {
             // The sessions of a dropped account recognize it by its id.
             account.set_id((*session.thread().environment().random)());
+            RemoveForeignRoles(backup, metadata.accounts, account, warnings);
             editor.PutEntry(key, catalog::SerializeEntry(account));
           }
         }
         return OkStatus();
       }));
+  for (const Status& warning : warnings) session.evaluation().warnings.Add(warning);
   for (const Status& note : notes) session.evaluation().warnings.Add(note, Warning::Level::kNote);
   if (const Status status = CheckPasswordsAreReadable(state, session); !status.ok()) {
     session.evaluation().warnings.Add(status);

@@ -9,6 +9,7 @@
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 #include "sql/parser.h"
+#include "types/latin1.h"
 #include "types/utf8.h"
 
 namespace twinleaf::aggregator {
@@ -247,11 +248,14 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
   TL_RETURN_IF_ERROR(Authorize(statement, targets, grant, actor));
   TL_RETURN_IF_ERROR(session.table_locks().AdmitDefinitionChange());
   SqlThread& thread = session.thread();
+  // The client proves its password in the bytes of its own character set.
+  const bool is_latin1 = session.settings().is_client_latin1;
   io::RunOnWorker(*thread.environment().workers, [&] {
     for (size_t i = 0; i < targets.size(); ++i) {
       if (const std::optional<std::string>& password = statement.accounts[i].password) {
         targets[i].password_record =
-            mysql::CreatePasswordRecord(*password, thread.options().get_cluster_secrets().primary);
+            mysql::CreatePasswordRecord(is_latin1 ? EncodeLatin1(*password) : *password,
+                                        thread.options().get_cluster_secrets().primary);
       }
     }
   });

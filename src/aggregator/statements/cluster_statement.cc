@@ -355,6 +355,11 @@ Status RunCommand(const sql::ClusterStatement& statement, Session& session) {
 
 Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& request) {
   Session& session = request.session;
+  // These two can be the remedy for an aggregator that reaches no other node.
+  if (Status status = session.ConfirmAccount();
+      !status.ok() && statement.kind != Kind::kSetAsMaster && statement.kind != Kind::kReloadTls) {
+    return status;
+  }
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(
       [&] { return CheckPrivileges(session.account(), privilege::kSuper); }));
   if (statement.is_explain) {

@@ -160,6 +160,17 @@ class NormalizedText {
   std::optional<ReducedInsert> reduced_;
 };
 
+template <typename Node, typename... Nodes>
+constexpr bool kIsAnyOf = (std::is_same_v<Node, Nodes> || ...);
+
+// An administrator needs these on an isolated aggregator. They call Session::ConfirmAccount()
+// themselves before they use a privilege.
+template <typename Node>
+constexpr bool kRunsWithoutConfirmation =
+    kIsAnyOf<Node, sql::SelectStatement, sql::ShowStatement, sql::SetStatement, sql::DoStatement,
+             sql::UseStatement, sql::SetTransactionStatement, sql::TransactionStatement,
+             sql::PrepareStatement, sql::KillStatement, sql::ClusterStatement, sql::EmptyStatement>;
+
 }  // namespace
 
 Status ExecuteText(std::string_view* text, bool allows_multiple, Session& session,
@@ -209,7 +220,10 @@ const sql::Statement* FindPreparsedStatement(std::string_view text) {
 Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
   if (!ReadsDiagnostics(statement)) request.session.ClearDiagnostics();
   return std::visit(
-      [&]<typename Node>(const Node& node) {
+      [&]<typename Node>(const Node& node) -> Status {
+        if constexpr (!kRunsWithoutConfirmation<Node>) {
+          TL_RETURN_IF_ERROR(request.session.ConfirmAccount());
+        }
         if constexpr (kIsDataStatement<Node>) {
           return ExecuteUncached(statement, request);
         } else if constexpr (std::is_same_v<Node, sql::DdlStatement>) {

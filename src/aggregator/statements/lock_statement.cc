@@ -59,10 +59,14 @@ Status AddViewSources(const sql::TableName& view, Mode mode, Session& session, L
   const Account* creator =
       session.metadata().accounts.FindDefiner(definition.creator_name, definition.creator_host);
   for (const catalog::TablePointer& table : plan->tables) {
-    TL_RETURN_IF_ERROR(CheckPrivileges(creator != nullptr
-                                           ? session.metadata().accounts.MergeDefaultRoles(*creator)
-                                           : session.account(),
-                                       privilege::kLockTables, table->database, table->name));
+    const Account account = creator != nullptr
+                                ? session.metadata().accounts.MergeDefaultRoles(*creator)
+                                : session.account();
+    if (!CheckPrivileges(account, privilege::kLockTables, table->database, table->name).ok()) {
+      return MakeError(errors::kTableAccessDenied,
+                       "LOCK TABLES command denied to user '{}'@'{}' for a table under view '{}'",
+                       account.name(), account.host(), view.name);
+    }
     scope.AddObject(catalog, table->database, table->name, mode);
   }
   for (const planner::TableUse& use : plan->view_uses) {
@@ -192,6 +196,14 @@ Status ExecuteStatement(const sql::LockTablesStatement& statement, const Request
 
   if (std::ranges::any_of(statement.locks, &Lock::is_write)) {
     TL_RETURN_IF_ERROR(transaction.PrepareDefinitionChange());
+    const auto is_permanent_write = [&](const Lock& lock) {
+      const std::string database = session.ResolveDatabase(lock.table.database).value_or("");
+      return lock.is_write &&
+             session.metadata().catalog->FindTemporaryTable(database, lock.table.name) == nullptr;
+    };
+    if (std::ranges::any_of(statement.locks, is_permanent_write)) {
+      TL_RETURN_IF_ERROR(session.CheckServerIsWritable());
+    }
     if (session.table_locks().Holds(Kind::kGlobal)) return MakeConflictingReadLockError();
   }
   TL_RETURN_IF_ERROR(transaction.Commit());

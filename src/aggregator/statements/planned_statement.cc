@@ -223,6 +223,15 @@ Status CheckDefinerUse(const binder::DefinerUse& definer_use, const Session& ses
                        : "the SELECT privilege on one of its tables");
 }
 
+// `status` may name the view `name` and its definer. The name is empty outside a view.
+Status RedactHiddenView(Status status, std::string_view database, std::string_view name,
+                        const Session& session) {
+  if (status.ok() || name.empty() || IsVisible(session.account(), database, name)) return status;
+  return MakeError(GetErrorCode(status),
+                   "The definer of a view under this statement's views does not exist, or lacks a "
+                   "privilege");
+}
+
 }  // namespace
 
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
@@ -332,11 +341,13 @@ Status CheckPlanPrivileges(const ExecutablePlan& plan, const Session& session) {
   }
   for (const planner::TableUse& use : plan.view_uses) {
     if (const catalog::View* view = session.metadata().catalog->FindView(use.database, use.name)) {
-      TL_RETURN_IF_ERROR(session.metadata().accounts.CheckCreatorPrivileges(*view));
+      TL_RETURN_IF_ERROR(RedactHiddenView(session.metadata().accounts.CheckCreatorPrivileges(*view),
+                                          use.database, use.name, session));
     }
   }
   for (const binder::DefinerUse& use : plan.definer_uses) {
-    TL_RETURN_IF_ERROR(CheckDefinerUse(use, session));
+    TL_RETURN_IF_ERROR(
+        RedactHiddenView(CheckDefinerUse(use, session), use.view_database, use.view_name, session));
   }
   for (const planner::TableUse& use : plan.explained_uses) {
     if (CheckTableUse(use, session.account()).ok()) continue;
@@ -383,6 +394,7 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
                                                  execution::VirtualTableReader* input) {
   Session& session = request.session;
   if (!plan.table_uses.empty() || plan.uses_temporary_table) {
+    TL_RETURN_IF_ERROR(session.ConfirmAccount());
     TL_RETURN_IF_ERROR(CheckPlanPrivileges(plan, session));
     if (plan.is_unrestricted_write && session.settings().refuses_unrestricted_writes) {
       return MakeError(errors::kUnrestrictedWrite,

@@ -47,7 +47,7 @@ Status GrantRole(const AccountName& name, bool with_admin_option, const AccountD
   Account::Role role = RemoveRole(name, account).value_or(Account::Role());
   role.set_name(name.user);
   role.set_host(name.host);
-  if (with_admin_option) role.set_has_admin_option(true);
+  role.set_has_admin_option(with_admin_option);
   *account.add_roles() = role;
   return OkStatus();
 }

@@ -55,6 +55,7 @@ class VariableUpdate {
                        "Variable '{}' is a SESSION variable and can't be used with SET GLOBAL",
                        name);
     }
+    TL_RETURN_IF_ERROR(session_->ConfirmAccount());
     TL_RETURN_IF_ERROR(CheckPrivileges(session_->account(), privilege::kSuper));
     // A stored level counts as assigned, even if it equals the default.
     if (!value && variable->name == kIsolationName) {

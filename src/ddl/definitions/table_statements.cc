@@ -191,6 +191,12 @@ class Renamer {
       TL_RETURN_IF_ERROR(builder_.LockTable(*table));
       auto changed = std::make_shared<Table>(*table);
       if (id == old_table.id) SetTableName(to, *changed);
+      for (catalog::MaterializedView& view : changed->materialized_views) {
+        // As in AddOmittedSources().
+        if (changed->database == table->database || !view.creator_name.empty()) continue;
+        view.creator_name = builder_.session().account_name;
+        view.creator_host = builder_.session().account_host;
+      }
       for (catalog::ForeignKey& key : changed->foreign_keys) {
         if (!references_old_table(key)) continue;
         key.parent_database = to.database;

@@ -258,11 +258,20 @@ Status CheckJoinHasNoLimit(const sql::TableReference& tables,
                    order.empty() ? "LIMIT" : "ORDER BY");
 }
 
+// Adds the slots that the conditions and the lateral sources of `group` read.
+void CollectJoinSlots(const logical::JoinGroup& group, SlotSet* slots) {
+  for (const Expression& condition : group.conditions) CollectSlots(condition, slots);
+  for (const SourcePointer& source : group.sources) {
+    AddAll(source->lateral_slots, slots);
+    CollectJoinSlots(source->group, slots);
+  }
+}
+
 }  // namespace
 
 Status StatementPlanner::PlanModify(const LogicalQuery& query, plan::Modify modify) {
   SlotSet read_slots;
-  for (const Expression& condition : query.from.conditions) CollectSlots(condition, &read_slots);
+  CollectJoinSlots(query.from, &read_slots);
   for (const OrderKey& key : query.order) CollectSlots(key.value, &read_slots);
   SlotSet required;
   for (const plan::WriteTarget& target : modify.targets) {
@@ -274,9 +283,11 @@ Status StatementPlanner::PlanModify(const LogicalQuery& query, plan::Modify modi
   modify.has_joins = query.from.sources.size() != 1 ||
                      query.from.sources[0]->kind != Source::Kind::kTable ||
                      !logical_.subqueries.empty();
-  if (!modify.has_joins && read_slots.empty() && result_.source_table_ids.size() == 1) {
-    // A statement that reads no column of its only table needs no SELECT privilege on it.
-    const catalog::Table& table = *modify.targets[0].table;
+  for (const SourcePointer& source : query.from.sources) {
+    if (!source->is_written || !Intersect(source->slots, read_slots).empty()) continue;
+    // A statement that reads no column of a target needs no SELECT privilege on it.
+    const catalog::Table& table = *source->table;
+    if (std::ranges::count(result_.source_table_ids, table.id) != 1) continue;
     std::erase(result_.table_uses, TableUse{table.database, table.name, TableOperation::kSelect});
   }
   if (context_.refuses_unrestricted_writes) {

@@ -90,6 +90,20 @@ def test_channel_stops_without_its_account(cluster, source, connection, statemen
     assert_channel_applies_changes(connection, source)
 
 
+@pytest.mark.usefixtures("source")
+def test_active_role_suffices_to_stop_a_channel(cluster, connection):
+    for statement in (
+        *("CREATE ROLE administration", "GRANT ALL ON *.* TO administration"),
+        *("CREATE USER operator", "GRANT administration TO operator"),
+    ):
+        query(connection, statement)
+    with cluster.connect(user="operator") as session:
+        query(session, "SET ROLE administration")
+        query(session, "STOP REPLICA")
+    assert "Yes" not in query(connection, "SHOW REPLICA STATUS")[0]
+    query(connection, "DROP USER operator, administration")
+
+
 @pytest.mark.usefixtures("s3_server")
 def test_promoted_standby_continues_with_its_own_account_of_that_name(start_cluster, mysql):
     clusters = [start_cluster(aggregators=1, leaves=2, partitions=2) for _ in range(2)]

@@ -4,6 +4,7 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import query
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 @pytest.fixture
@@ -42,3 +43,44 @@ def test_restored_view_needs_its_definer_in_another_database(sessions):
     query(root, "REVOKE ALL ON shop.* FROM tenant")
     with pytest.raises(pymysql.MySQLError, match="1356"):
         query(tenant, "SELECT id FROM own.report")
+
+
+def test_restored_account_gets_no_other_account_with_the_name_of_its_role(sessions):
+    root, _ = sessions
+    for statement in (
+        *("CREATE ROLE staff, kept", "CREATE USER clerk DEFAULT ROLE staff, kept"),
+        "BACKUP DATABASE own TO 'roles' WITH ACCOUNTS",
+        *("DROP USER clerk, staff", "CREATE USER staff", "GRANT ALL ON *.* TO staff"),
+        "GRANT SELECT ON own.* TO kept",
+        "RESTORE DATABASE copy FROM 'roles' WITH ACCOUNTS",
+    ):
+        query(root, statement)
+    assert "`staff`@`%` is not granted" in query(root, "SHOW WARNINGS")[0][2]
+    with pymysql.connect(host=root.host, port=root.port, user="clerk") as clerk:
+        assert query(clerk, "SELECT CURRENT_ROLE()") == [("`kept`@`%`",)]
+
+
+def restore_materialized_view(root, tenant):
+    query(tenant, "CREATE TABLE own.t (id INT PRIMARY KEY, n INT)")
+    query(tenant, "CREATE MATERIALIZED VIEW own.counts AS SELECT n, COUNT(*) FROM own.t GROUP BY n")
+    query(root, "BACKUP DATABASE own TO 'views'")
+    query(root, "RESTORE DATABASE shop FROM 'views'")
+
+
+def test_restored_materialized_view_needs_a_definer_in_another_database(sessions):
+    root, tenant = sessions
+    restore_materialized_view(root, tenant)
+    query(root, "DROP TABLE own.t")
+    query(tenant, "RENAME TABLE shop.t TO own.t")
+    query(root, "DROP USER tenant")
+    with pytest.raises(pymysql.MySQLError, match="1449"):
+        query(root, "SELECT * FROM own.counts")
+
+
+@known_bug("journal/bugs/open/account-checks-differ-from-mysql.md")
+def test_restored_materialized_view_keeps_its_definer(sessions):
+    root, tenant = sessions
+    restore_materialized_view(root, tenant)
+    sql = "SELECT definer FROM information_schema.views WHERE table_schema = 'shop'"
+    [(definer,)] = query(root, sql)
+    assert_known_bug_fixed(definer == "tenant@%", f"the definer is {definer}")

@@ -208,6 +208,49 @@ TEST_F(AccountTest, LoginNeedsAPartitionOrTheVotersExceptForAdministrators) {
   EXPECT_EQ(Connect(1)->LogIn("clerk", "password"), "OK");
 }
 
+TEST_F(AccountTest, RestartedAggregatorGivesAnObsoleteAdministratorNoPrivilege) {
+  simulation::SimulatedCluster& cluster = aggregators_.cluster();
+  simulation::SimulatedNode& aggregator = cluster.GetAggregator(1);
+  const auto set_isolated = [&](bool is_blocked) {
+    for (const simulation::SimulatedNode& node : cluster.nodes()) {
+      if (&node == &aggregator) continue;
+      simulator_.fabric().SetBlocked(aggregator.name(), node.name(), is_blocked);
+      simulator_.fabric().SetBlocked(node.name(), aggregator.name(), is_blocked);
+    }
+  };
+  for (const char* change :
+       {"ALTER USER owner IDENTIFIED BY 'new'", "ALTER USER owner ACCOUNT LOCK", "DROP USER owner",
+        "REVOKE ALL ON *.* FROM owner"}) {
+    for (const char* text :
+         {"DROP USER IF EXISTS owner", "CREATE USER owner IDENTIFIED BY 'password'",
+          "GRANT ALL ON *.* TO owner WITH GRANT OPTION"}) {
+      ASSERT_EQ(Query(text), "OK");
+    }
+    simulator_.RunFor(std::chrono::seconds(1));
+    aggregator.Kill();
+    ASSERT_EQ(Query(change), "OK");
+    set_isolated(true);
+    cluster.StartNode(aggregator);
+    simulator_.RunFor(std::chrono::seconds(1));
+    const auto root = ConnectAs(1, "root");
+    std::vector<std::unique_ptr<TestClient>> owners;
+    for (const char* text :
+         {"SELECT * FROM items", "INSERT INTO items VALUES (9, 'a')", "DROP TABLE items",
+          "SET GLOBAL max_execution_time = 5", "REBALANCE PARTITIONS"}) {
+      owners.push_back(ConnectAs(1, "owner"));
+      owners.back()->SendQuery(text);
+    }
+    set_isolated(false);
+    for (const auto& owner : owners)
+      EXPECT_THAT(owner->ReadAnswer(), ::testing::StartsWith("ERROR")) << change;
+    simulator_.RunFor(std::chrono::seconds(5));
+    for (const auto& owner : owners) {
+      EXPECT_THAT(owner->Query("SELECT * FROM items"), ::testing::StartsWith("ERROR")) << change;
+    }
+    EXPECT_EQ(root->Query("SELECT COUNT(*) FROM items"), "0");
+  }
+}
+
 TEST_F(AccountTest, PartitionedAggregatorGivesADroppedAccountNoPrivilege) {
   for (const char* text :
        {"CREATE USER operator IDENTIFIED BY 'password', owner IDENTIFIED BY 'password'",

@@ -160,6 +160,39 @@ TEST_F(PrivilegeTest, ViewRevealsNothingOfAHiddenInnerView) {
   EXPECT_THAT(Query("SELECT * FROM tokens"), HasSubstr("hidden_amount"));
 }
 
+TEST_F(PrivilegeTest, ErrorsOfAViewNameNoObjectUnderIt) {
+  RunAll({"CREATE USER author", "GRANT SELECT ON hr.* TO author",
+          "CREATE DEFINER = author VIEW amounts AS SELECT hidden_amount AS n FROM hr.salaries",
+          "CREATE DEFINER = author VIEW hr.hidden_view AS SELECT id FROM hr.salaries",
+          "CREATE VIEW ids AS SELECT id FROM hr.hidden_view"});
+  const auto expect_error = [&](const char* text, int number) {
+    EXPECT_THAT(tenant_->Query(text),
+                AllOf(IsError(number), Not(HasSubstr("hidden")), Not(HasSubstr("salaries"))));
+  };
+  expect_error("LOCK TABLES amounts READ", 1142);
+  expect_error("SELECT n, COUNT(*) FROM amounts", 1140);
+  RunAll({"REVOKE SELECT ON hr.* FROM author"});
+  expect_error("SELECT * FROM ids", 1356);
+  RunAll({"DROP USER author"});
+  expect_error("SELECT * FROM ids", 1449);
+  EXPECT_THAT(Query("SELECT * FROM ids"), HasSubstr("hidden_view"));
+}
+
+TEST_F(PrivilegeTest, LocksAndTemporaryTablesShowNoOtherTable) {
+  RunAll({"GRANT CREATE TEMPORARY TABLES, LOCK TABLES ON hr.* TO tenant"});
+  EXPECT_THAT(tenant_->Query("SHOW CREATE TABLE hr.salaries"), IsError(1146));
+  EXPECT_EQ(tenant_->Query("SHOW TABLES FROM hr"), "");
+  for (const char* text :
+       {"USE hr", "CREATE TEMPORARY TABLE own (id INT)", "ALTER TABLE own COMMENT 'text'",
+        "INSERT INTO own VALUES (1)", "CREATE TEMPORARY TABLE copy SELECT * FROM own",
+        "TRUNCATE own", "DROP TEMPORARY TABLE IF EXISTS own, missing"}) {
+    EXPECT_THAT(tenant_->Query(text), StartsWith("OK")) << text;
+  }
+  EXPECT_EQ(tenant_->Query("SELECT id FROM copy"), "1");
+  EXPECT_THAT(tenant_->Query("SHOW COLUMNS FROM copy"), StartsWith("id,int"));
+  EXPECT_THAT(tenant_->Query("SHOW CREATE TABLE copy"), HasSubstr("`id` int"));
+}
+
 TEST_F(PrivilegeTest, ForeignKeyErrorsRevealNothingOfAHiddenTable) {
   RunAll({"CREATE TABLE teams (site INT, id INT, PRIMARY KEY (site, id))",
           "INSERT INTO teams VALUES (1, 1), (2, 2)",
