@@ -118,7 +118,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
-- [Some checks of accounts differ from MySQL's (open)](bugs/open/account-checks-differ-from-mysql.md)
+- [Some checks of accounts are missing (open)](bugs/open/account-checks-differ-from-mysql.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
@@ -146,7 +146,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
-- [COM_RESET_CONNECTION replaces the active roles (open)](bugs/open/reset-changes-active-roles.md)
+- [A dropped account runs a statement through a removed aggregator (open)](bugs/open/removed-aggregator-outlives-drop-user.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
 - [A damaged footer keeps a leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
@@ -203,6 +203,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [MySQL refused some definitions of a dump](bugs/fixed/clients/dump-refused-by-mysql.md)
 - [A dump with unusual names did not load](bugs/fixed/clients/dump-replaces-names-of-columns.md)
 - [Error messages contained raw bytes](bugs/fixed/clients/error-messages-have-raw-bytes.md)
+- [Errors of a view named the objects under it](bugs/fixed/clients/errors-of-views-name-hidden-objects.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
 - [SET GLOBAL stored the bits of a double](bugs/fixed/clients/global-double-variable.md)
 - [SQLAlchemy and Alembic did not see GLOBAL indexes](bugs/fixed/clients/global-index-is-not-reflected.md)
@@ -213,9 +214,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A driver committed half of a transaction after an error of COM_STMT_PREPARE](bugs/fixed/clients/ignored-prepare-error-cuts-transaction.md)
 - [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
 - [A definer that was created after its view needed exactly the view's host](bugs/fixed/clients/later-definer-needed-exact-host.md)
+- [A latin1 client could not log in with a non-ASCII name or password](bugs/fixed/clients/latin1-credentials.md)
 - [A latin1 dump did not load if a name was not ASCII](bugs/fixed/clients/latin1-dump-with-non-ascii-name.md)
 - [A latin1 connection stored text double-encoded](bugs/fixed/clients/latin1-statement-text.md)
 - [A latin1 connection stored other bytes than MySQL](bugs/fixed/clients/latin1-variable-parameter.md)
+- [Two privileges showed the definitions of all tables](bugs/fixed/clients/lock-privilege-shows-tables.md)
 - [LOCK TABLES locked nothing](bugs/fixed/clients/lock-tables-locked-nothing.md)
 - [After an error of long data, a prepared statement stored a DOUBLE as an integer](bugs/fixed/clients/long-data-error-loses-parameter-types.md)
 - [Settings for the next transaction applied to later ones](bugs/fixed/clients/next-transaction-settings.md)
@@ -228,13 +231,18 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Three protocol options differed from MySQL](bugs/fixed/clients/protocol-options.md)
 - [A burst of TLS logins stalled the connected clients](bugs/fixed/clients/reconnect-storm.md)
 - [A dropped account's connection became a new account](bugs/fixed/clients/recreated-account.md)
+- [A repeated grant of a role kept its admin option](bugs/fixed/clients/regrant-keeps-admin-option.md)
 - [REQUIRE NONE was ignored](bugs/fixed/clients/require-ssl-lockout.md)
+- [COM_RESET_CONNECTION replaced the active roles](bugs/fixed/clients/reset-changes-active-roles.md)
+- [A restarted aggregator admitted an obsolete administrator](bugs/fixed/clients/restart-admits-obsolete-administrator.md)
+- [A restored account got another account's privileges](bugs/fixed/clients/restore-links-foreign-role.md)
 - [A value that was read and written back was corrupted](bugs/fixed/clients/result-character-set.md)
 - [The result columns of a view named the view's hidden table](bugs/fixed/clients/result-columns-named-hidden-table.md)
 - [REVOKE left grants in place](bugs/fixed/clients/revoke-keeps-grants.md)
 - [Hints and session settings differed from MySQL](bugs/fixed/clients/session-settings.md)
 - [SHOW CREATE ignored ANSI_QUOTES](bugs/fixed/clients/show-create-ansi-quotes.md)
 - [SET_VAR hints were ignored](bugs/fixed/clients/statement-variable-scope.md)
+- [STOP REPLICA ignored the active roles](bugs/fixed/clients/stop-replica-ignores-active-role.md)
 - [Accounts of one test module changed the results of another](bugs/fixed/clients/tests-share-accounts.md)
 - [Input over TLS had no backpressure](bugs/fixed/clients/tls-input-has-no-backpressure.md)
 - [A statement that ends with a zero byte was refused](bugs/fixed/clients/trailing-zero-byte-is-refused.md)
@@ -242,6 +250,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Any account could run `USE mysql`](bugs/fixed/clients/use-mysql-without-privilege.md)
 - [A view kept reading after REVOKE](bugs/fixed/clients/view-after-revoke.md)
 - [Overlapping read locks starved a write lock](bugs/fixed/clients/write-lock-starvation.md)
+- [read_only admitted LOCK TABLES ... WRITE](bugs/fixed/clients/write-lock-under-read-only.md)
+- [A write needed SELECT on a target of which it read no column](bugs/fixed/clients/write-needs-unread-select.md)
 
 ## Fixed bugs: control-plane
 
