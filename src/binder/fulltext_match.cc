@@ -41,7 +41,8 @@ StatusOr<uint32_t> FindFulltextIndex(std::span<const ScopeColumn> columns) {
 
 // Returns a subquery for the document counts of `search` in all partitions.
 StatusOr<Expression> AddCountingSubquery(const catalog::TablePointer& table,
-                                         plan::FulltextSearch search, LogicalStatement& statement) {
+                                         plan::FulltextSearch search, ClusterVersion active_version,
+                                         LogicalStatement& statement) {
   SlotTable& slots = statement.slots;
   auto source = std::make_shared<Source>();
   source->alias = table->name;
@@ -53,10 +54,14 @@ StatusOr<Expression> AddCountingSubquery(const catalog::TablePointer& table,
   source->has_index_hints = true;  // No materialized view can replace it.
   source->counted_search = std::move(search);
 
+  // Earlier releases have no aggregate with running sums, so all partitions' counts are collected.
+  const FunctionId function = active_version >= cluster_version::kSafetyFixes
+                                  ? FunctionId::kFulltextCounts
+                                  : FunctionId::kJsonArrayagg;
   TL_ASSIGN_OR_RETURN(
       expression::AggregatePtr list,
-      expression::MakeAggregate({.function = FunctionId::kJsonArrayagg,
-                                 .arguments = {slots.MakeReference(*source->key_slot)}}));
+      expression::MakeAggregate(
+          {.function = function, .arguments = {slots.MakeReference(*source->key_slot)}}));
   const Slot list_slot = slots.Add(list->type(), "counts of partitions");
   TL_ASSIGN_OR_RETURN(Expression sums,
                       MakeCall(FunctionId::kFulltextCounts, {slots.MakeReference(list_slot)}));
@@ -110,7 +115,8 @@ StatusOr<Expression> BindMatch(const sql::Expression& node, Scope& scope,
   }
   TL_RETURN_IF_ERROR(state.statement.ChargeWork(4 + table->columns.size() / 4));
   TL_ASSIGN_OR_RETURN(arguments[fulltext::kCountsArgument],
-                      AddCountingSubquery(table, {position, text, is_boolean}, state.statement));
+                      AddCountingSubquery(table, {position, text, is_boolean},
+                                          state.context.active_version, state.statement));
   for (const catalog::IndexColumn& part : index.columns)
     arguments.push_back(std::ranges::find(columns, part.position, &ScopeColumn::position)->value);
   TL_ASSIGN_OR_RETURN(state.relevances.emplace_back(),

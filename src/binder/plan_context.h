@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/cluster_version.h"
 #include "base/status.h"
 #include "catalog/catalog.h"
 #include "plan/table_statistics.h"
@@ -81,6 +82,8 @@ struct PlanContext {
   bool reads_summaries_from_snapshot =
       false;                                 // An INSERT ... SELECT with GROUP BY locks no source.
   bool refuses_unrestricted_writes = false;  // sql_safe_updates
+  // A plan for an earlier version stays valid.
+  ClusterVersion active_version = cluster_version::kBaseline;
   // For the INSERT by which ALTER TABLE copies a table: it converts as a schema job does, and 0 is
   // an explicit AUTO_INCREMENT value.
   bool converts_stored_values = false;

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "base/cluster_version.h"
 #include "base/status.h"
 #include "execution/call_channel.h"
 #include "execution/fragment/fragment.h"
@@ -15,7 +16,7 @@ namespace twinleaf::execution {
 // Appends an IndexPatch to `*arguments` for each of `indexes` that needs one. That takes a call,
 // once for each index and statement. The session of `channel` must have write conflicts.
 Status AppendIndexPatches(std::span<const ScannedIndex> indexes, CallChannel& channel,
-                          std::string* arguments);
+                          ClusterVersion active_version, std::string* arguments);
 
 }  // namespace twinleaf::execution
 

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "access/data_session.h"
+#include "base/cluster_version.h"
 #include "base/status.h"
 #include "catalog/catalog.h"
 #include "execution/output_row.h"
@@ -139,6 +140,7 @@ struct StatementContext {
   // Unless it is empty, an INSERT with VALUES inserts these rows instead of those of its plan.
   std::span<const RowInstance> row_instances;
 
+  ClusterVersion active_version = cluster_version::kBaseline;
   Duration timeout = Duration::max();
   Duration lock_wait_timeout = std::chrono::seconds(50);
   bool foreign_key_checks = true;

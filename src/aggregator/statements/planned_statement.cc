@@ -249,7 +249,8 @@ planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
           .locks_former_keys =
               session.thread().schema_service().cutover_completer().HasTimedOutCutover(),
           .reads_summaries_from_snapshot = session.transaction().HasAssignedReadCommitted(),
-          .refuses_unrestricted_writes = session.settings().refuses_unrestricted_writes};
+          .refuses_unrestricted_writes = session.settings().refuses_unrestricted_writes,
+          .active_version = session.thread().GetClusterVersion()};
 }
 
 planner::PlanContext MakePlanContext(const Request& request) {
@@ -372,6 +373,7 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.check_interrupt = [&session] { return session.CheckInterrupt(); };
   context.undo_side_effects = [&session] { return session.UndoSideEffects(); };
   context.long_work = &session.thread().long_work();
+  context.active_version = session.thread().GetClusterVersion();
   context.lock_wait_timeout = session.GetLockWaitTimeout();
   context.foreign_key_checks = settings.checks_foreign_keys;
   context.locks_former_keys = plan.locks_former_keys;

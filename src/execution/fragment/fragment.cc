@@ -56,6 +56,8 @@ class FragmentWriter {
   }
 
   void TransferAggregate(const expression::AggregatePtr& aggregate) {
+    version_.IncludesField(cluster_version::kSafetyFixes,
+                           aggregate->call().function == expression::FunctionId::kFulltextCounts);
     WriteAggregate(*aggregate, writer_, dictionary_);
     for (const auto& argument : aggregate->call().arguments) CollectReferences(*argument);
     for (const auto& key : aggregate->call().order_by) CollectReferences(*key.expression);

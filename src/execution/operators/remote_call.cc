@@ -150,7 +150,8 @@ StatusOr<CallResultPointer> FragmentCall::Start(Frame& frame,
   frame.WriteSlots(shared_inputs_, &arguments);
   if (encoded_.program->kind != access::Program::Kind::kWrite &&
       frame.channel()->session().GetWriteConflicts() != nullptr) {
-    TL_RETURN_IF_ERROR(AppendIndexPatches(encoded_.scanned_indexes, *frame.channel(), &arguments));
+    TL_RETURN_IF_ERROR(AppendIndexPatches(encoded_.scanned_indexes, *frame.channel(),
+                                          frame.statement()->active_version, &arguments));
   }
   StatusOr<CallResultPointer> result =
       lock_program_ != nullptr

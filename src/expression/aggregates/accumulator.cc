@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "expression/aggregates/exact_double.h"
+#include "expression/fulltext/fulltext_functions.h"
 #include "expression/function.h"
 #include "types/comparison.h"
 #include "types/scalar_vector.h"
@@ -124,6 +125,18 @@ class DoubleSum final : public Accumulator {
 
  private:
   bool is_average_;
+};
+
+// The sums of the partitions' lists of counts for a full-text search.
+class FulltextCountSum final : public Accumulator {
+ public:
+  explicit FulltextCountSum(const DataType& argument) { result_type = argument.WithNullable(true); }
+
+  void Accumulate(const Value& value, AggregateState& state) const override {
+    state.value = state.count++ == 0 ? value
+                                     : Value::String(fulltext::MergeCountLists(fmt::format(
+                                           "{},{}", state.value.GetString(), value.GetString())));
+  }
 };
 
 // MAX if `sign` is 1, MIN if it is -1, and the first value if it is 0.
@@ -355,6 +368,8 @@ std::unique_ptr<Accumulator> MakeAccumulator(FunctionId function, const DataType
   if (function == FunctionId::kMin) return std::make_unique<Extreme>(argument_type, -1);
   if (function == FunctionId::kMax) return std::make_unique<Extreme>(argument_type, 1);
   if (function == FunctionId::kAnyValue) return std::make_unique<Extreme>(argument_type, 0);
+  if (function == FunctionId::kFulltextCounts)
+    return std::make_unique<FulltextCountSum>(argument_type);
   if (function == FunctionId::kBitAnd)
     return std::make_unique<BitCombination<std::bit_and<>, ~uint64_t{0}>>();
   if (function == FunctionId::kBitOr) return std::make_unique<BitCombination<std::bit_or<>, 0>>();

@@ -458,7 +458,8 @@ bool CollectsValues(const AggregateCall& call) {
 
 bool IsAggregateName(std::string_view name) {
   const FunctionId function = FindFunctionId(name);
-  return function != FunctionId::kAnyValue && IsAggregate(function);
+  return function != FunctionId::kAnyValue && function != FunctionId::kFulltextCounts &&
+         IsAggregate(function);
 }
 
 StatusOr<AggregatePtr> MakeAggregate(AggregateCall call) {

@@ -93,7 +93,7 @@ StatusOr<Value> RankDocument(const Invocation& call) {
 }
 
 Value MergeCounts(const Invocation& call) {
-  return Value::String(fmt::format("{}", fmt::join(SumCounts(call.GetString(0)), " ")));
+  return Value::String(fulltext::MergeCountLists(call.GetString(0)));
 }
 
 constexpr unsigned kIgnoresNull = Function::kAcceptsNull | Function::kNeverNull;
@@ -111,3 +111,7 @@ constexpr Function kFunctions[] = {
 std::span<const Function> GetFulltextFunctions() { return kFunctions; }
 
 }  // namespace twinleaf::expression
+
+std::string twinleaf::fulltext::MergeCountLists(std::string_view lists) {
+  return fmt::format("{}", fmt::join(expression::SumCounts(lists), " "));
+}

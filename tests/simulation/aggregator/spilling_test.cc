@@ -3,6 +3,7 @@
 
 #include "base/node_memory.h"
 #include "execution/memory_budget.h"
+#include "tests/simulation/aggregator/cluster_fixture.h"
 #include "tests/simulation/aggregator/server_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -174,6 +175,20 @@ TEST_F(SpillingTest, TransactionReadsManyRowsThatItHasUpdatedAfterAnother) {
             "1600,3200,4");
 }
 
+TEST_F(SpillingTest, TransactionReadsManyRowsThatItHasUpdatedAfterTheirInsertionByAnother) {
+  ASSERT_EQ(Query("CREATE TABLE orders (id INT PRIMARY KEY, customer INT, n INT, note BLOB, SHARD "
+                  "KEY (customer))"),
+            "OK");
+  ASSERT_EQ(Query("START TRANSACTION WITH CONSISTENT SNAPSHOT"), "OK");
+  ASSERT_THAT(
+      ConnectAs(1, "root")->Query("INSERT INTO orders SELECT id, a, 1, REPEAT(note, 4) FROM t"),
+      testing::StartsWith("OK 1600"));
+  ASSERT_THAT(Query("UPDATE orders SET n = 2 WHERE id > 0"), testing::StartsWith("OK 1599"));
+  SetMemoryBudget(GetReservedMemory() + 2 * kSmallBudget);
+  EXPECT_EQ(Query("SELECT n FROM orders WHERE customer = 200 AND id = 10"), "2");
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(n), MIN(LENGTH(note)) FROM orders"), "1599,3198,12000");
+}
+
 TEST_F(SpillingTest, FullDiskFailsOnlyTheStatement) {
   SetMemoryBudget(kSmallBudget);
   aggregators_.cluster().GetAggregator(0).host().disk().SetNearlyFull(true);
@@ -193,6 +208,24 @@ TEST_F(SpillingTest, KillRemovesTheFiles) {
   ASSERT_GT(CountRemainingFiles(), 0);
   ASSERT_EQ(Query("KILL " + id), "OK");
   EXPECT_EQ(CountRemainingFiles(), 0);
+}
+
+using LongSearchTest = ClusterFixture;
+
+TEST_F(LongSearchTest, CountsOfAllPartitionsAreNotKeptTogether) {
+  StartSqlCluster({.leaf_count = 2, .partition_count = 256});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, body TEXT, FULLTEXT (body))");
+  Execute("INSERT INTO t VALUES (1, 'w17 w18'), (2, 'w17'), (3, 'other')");
+  const auto rank = [&](const std::string& words) {
+    return Query("SELECT MATCH (body) AGAINST ('" + words + "') FROM t WHERE id = 1");
+  };
+  std::string words;
+  for (int i = 0; i < 4000; ++i) words += " w" + std::to_string(i);
+  const std::string expected = rank("w17 w18");
+  EXPECT_THAT(expected, testing::StartsWith("0.2586"));
+  SetMemoryBudget(GetReservedMemory() + (size_t{6} << 20));
+  EXPECT_EQ(rank(words), expected);
+  SetMemoryBudget(kDefaultMemoryBudget);
 }
 
 using SummaryInsertTest = ServerFixture;
