@@ -135,13 +135,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
-- [A long full-text search can exceed the memory budget (open)](bugs/open/long-fulltext-search-memory.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
 - [A newer dump makes a channel skip the rows of tables that were empty (open)](bugs/open/newer-dump-skips-rows-of-empty-tables.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
-- [A point read fails in a large REPEATABLE READ transaction (open)](bugs/open/own-write-read-exceeds-memory.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
@@ -312,10 +310,12 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A scan hung at a row over 512 KiB](bugs/fixed/limits/large-row-scan-hangs.md)
 - [Concurrent loads exceeded the memory limit](bugs/fixed/limits/load-memory.md)
 - [A lack of kernel memory at a log write ended the node](bugs/fixed/limits/log-write-without-kernel-memory.md)
+- [A long full-text search exceeded the memory budget](bugs/fixed/limits/long-fulltext-search-memory.md)
 - [Long texts stalled an aggregator before their statement ran](bugs/fixed/limits/long-text-stalls-loop.md)
 - [A few thousand materialized views ended both leaves at every start](bugs/fixed/limits/many-views-exhausted-fiber-stacks.md)
 - [The master's extra copy of a large catalog exceeded its memory limit](bugs/fixed/limits/master-copies-its-proposal.md)
 - [Heavy functions and large rows took an aggregator to 105% of its memory limit](bugs/fixed/limits/memory-outside-the-budget.md)
+- [A point read failed in a large REPEATABLE READ transaction](bugs/fixed/limits/own-write-read-exceeds-memory.md)
 - [Ordinary queries filled the plan cache](bugs/fixed/limits/plan-cache-memory.md)
 - [Ordinary queries filled the leaves' program caches](bugs/fixed/limits/program-cache-memory.md)
 - [A program repeated an ENUM's members for each reference](bugs/fixed/limits/program-repeats-members.md)

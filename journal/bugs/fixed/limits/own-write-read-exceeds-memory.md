@@ -11,6 +11,6 @@ the shard key. Its next read of one row got error 1041 for a request of 247 MB.
 cluster version 6 on, the patch has only the keys, and the leaf reads the values from the transaction's writes. The keys that build a patch are sent in batches.
 
 **Cost.** A patch still has two keys for each row that another transaction has inserted or moved, and an entry for each conflict in a secondary
-index, so millions of those can get error 1041. Each statement still reads all conflicting rows once.
+index, so hundreds of thousands of those can get error 1041. Each statement still reads all conflicting rows once.
 
 **Tests.** `SpillingTest.TransactionReadsManyRowsThatItHasUpdatedAfterAnother` and the test after it.
