@@ -76,8 +76,11 @@ def test_killed_aggregator_leaves_no_unfinished_table(start_cluster):
         with cluster.connect(database="shop", autocommit=False) as blocker:
             query(blocker, "DELETE FROM items")
             executor.submit(query, creator, "CREATE TABLE report SELECT * FROM items")
-            wait_until(lambda: len(query(observer, "SHOW TABLES")) == 2, "the unfinished table")
+            running_jobs = "SHOW SCHEMA JOBS WHERE state IN ('running', 'rolling_back')"
+            wait_until(lambda: query(observer, running_jobs), "the unfinished table")
             cluster.kill_node("aggregator-1")
+        # The unfinished table is hidden only while its job runs.
+        wait_until(lambda: not query(observer, running_jobs), "the end of its job")
         wait_until(lambda: query(observer, "SHOW TABLES") == [("items",)], "its removal")
 
 
