@@ -216,6 +216,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A latin1 dump did not load if a name was not ASCII](bugs/fixed/clients/latin1-dump-with-non-ascii-name.md)
 - [A latin1 connection stored text double-encoded](bugs/fixed/clients/latin1-statement-text.md)
 - [A latin1 connection stored other bytes than MySQL](bugs/fixed/clients/latin1-variable-parameter.md)
+- [The load generator's TLS handshakes stalled its other connections](bugs/fixed/clients/load-generator-blocks-in-handshake.md)
 - [Two privileges showed the definitions of all tables](bugs/fixed/clients/lock-privilege-shows-tables.md)
 - [LOCK TABLES locked nothing](bugs/fixed/clients/lock-tables-locked-nothing.md)
 - [After an error of long data, a prepared statement stored a DOUBLE as an integer](bugs/fixed/clients/long-data-error-loses-parameter-types.md)

@@ -77,7 +77,8 @@ on the leaves. The median read took 22 ms, beside a bare round trip of 6 ms (28 
 
 The clients of the two killed aggregators completed almost nothing for 90 s and 30 s, so 2.4 million operations were never sent. The likely
 cause is the load generator, and is not confirmed. libmariadb performs TLS handshakes synchronously, and each process starts all of its 833
-connections at once, so they wait for each other. Those connections were lost again about every 13 s.
+connections at once, so they wait for each other. Those connections were lost again about every 13 s. That stall has since been
+[reproduced on one machine and fixed](../bugs/fixed/clients/load-generator-blocks-in-handshake.md), and the run has not been repeated.
 
 ## Mistakes in the method
 
