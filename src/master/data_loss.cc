@@ -26,11 +26,18 @@ std::tuple<bool, bool, Epoch> RankCopy(const Copy& copy) {
   return {copy.in_sync(), WasComplete(copy), copy.in_sync() ? 0 : copy.drop_epoch()};
 }
 
-// Returns whether `leaf` is down, and a leaf with an empty disk has taken its name.
-bool IsDiskReplaced(const ClusterState& state, const Node& leaf) {
-  return leaf.is_down() && leaf.assignment() == Node::REMOVING &&
-         std::ranges::any_of(state.nodes(), [&](const Node& other) {
-           return other.id() != leaf.id() && other.name() == leaf.name();
+bool IsDownDuringRemoval(const Node& leaf) {
+  return leaf.is_down() && leaf.assignment() == Node::REMOVING;
+}
+
+// Returns whether `leaf` is down, and a leaf with an empty disk has taken its name. If both are
+// down during their removal, the map does not show which is the successor. Neither is lost then,
+// unless the command names one, and so both.
+bool IsDiskReplaced(const ClusterState& state, const Node& leaf,
+                    const std::set<NodeId>& abandoned_ids) {
+  return IsDownDuringRemoval(leaf) && std::ranges::any_of(state.nodes(), [&](const Node& other) {
+           return other.id() != leaf.id() && other.name() == leaf.name() &&
+                  (!IsDownDuringRemoval(other) || abandoned_ids.contains(other.id()));
          });
 }
 
@@ -43,7 +50,8 @@ const Node* FindSurvivingLeaf(const ClusterState& state, const Partition& partit
   const Node* survivor = nullptr;
   for (const Copy& copy : partition.copies()) {
     const Node* leaf = FindNode(state, copy.node_id());
-    if (leaf == nullptr || abandoned_ids.contains(leaf->id()) || IsDiskReplaced(state, *leaf)) {
+    if (leaf == nullptr || abandoned_ids.contains(leaf->id()) ||
+        IsDiskReplaced(state, *leaf, abandoned_ids)) {
       continue;
     }
     if (survivor == nullptr || rank(*leaf) > rank(*survivor)) survivor = leaf;

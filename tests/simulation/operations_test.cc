@@ -193,6 +193,60 @@ TEST_F(OperationsTest, ForceWaitsForALeafThatCrashedDuringItsRemoval) {
   }
 }
 
+// The map still lists the former disk of that leaf, under the same name.
+TEST_F(OperationsTest, ForceWaitsForAPartlyRebuiltLeafThatCrashedDuringItsRemoval) {
+  for (const bool is_disk_lost : {false, true}) {
+    StartCluster();
+    // The rebuild of partition 0 then ends last.
+    const auto write_rows = [](access::DataClient& client) -> Status {
+      for (int index = 0; index < 64; ++index) {
+        const test_support::Step step{test_support::Step::Kind::kPut, 0, std::to_string(index),
+                                      std::string(64 << 10, 'x')};
+        TL_RETURN_IF_ERROR(test_support::RunScript(*client.CreateSession(), {step}).status());
+      }
+      return OkStatus();
+    };
+    ASSERT_EQ(cluster_->RunClient(cluster_->GetMaster(), write_rows), OkStatus());
+    SimulatedNode& lost_leaf = cluster_->GetLeaf(0);
+    SimulatedNode& rebuilt_leaf = cluster_->GetLeaf(1);
+    const NodeId former_id = rebuilt_leaf.id();
+    rebuilt_leaf.Kill();
+    cluster_->RunFor(seconds(2));
+    rebuilt_leaf.disk().RestoreImage({});
+    cluster_->StartNode(rebuilt_leaf);
+    const auto is_rebuilt = [&](const topology::Partition& partition) {
+      const topology::Copy* copy = FindCopy(partition, rebuilt_leaf.id());
+      return copy != nullptr && copy->in_sync();
+    };
+    for (const Duration deadline = cluster_->now() + seconds(10);
+         std::ranges::none_of(GetState().partitions(), is_rebuilt);) {
+      ASSERT_LT(cluster_->now(), deadline);
+      cluster_->RunFor(std::chrono::microseconds(100));
+    }
+    for (const int index : {1, 2, 3}) {
+      cluster_->fabric().SetBlocked(lost_leaf.name(), cluster_->GetLeaf(index).name(), true);
+    }
+    ASSERT_EQ(RemoveLeaves({lost_leaf.name(), rebuilt_leaf.name()}), OkStatus());
+    rebuilt_leaf.Kill();
+    cluster_->RunFor(seconds(8));
+    lost_leaf.Kill();
+    cluster_->RunFor(seconds(3));
+    ASSERT_NE(FindNode(GetState(), former_id), nullptr);
+    ASSERT_THAT(GetMessage(RemoveLeaves({lost_leaf.name()}, /*force=*/true)),
+                HasSubstr(rebuilt_leaf.name()));
+    if (is_disk_lost) {
+      EXPECT_EQ(RemoveLeaves({lost_leaf.name(), rebuilt_leaf.name()}, /*force=*/true), OkStatus());
+    } else {
+      cluster_->StartNode(rebuilt_leaf);
+      cluster_->RunFor(seconds(10));
+      EXPECT_NE(CountEvents("recovered_from_witnesses"), 0);
+      // The other partitions have no complete copy left.
+      EXPECT_EQ(RemoveLeaves({lost_leaf.name()}, /*force=*/true), OkStatus());
+    }
+    ExpectHealthy();
+  }
+}
+
 TEST_F(OperationsTest, ForcedRemovalOfALostDiskKeepsTheLeafThatReplacedIt) {
   StartCluster({.witness_log_limit = 0});
   SimulatedNode& stale = cluster_->GetLeaf(0);
