@@ -13,5 +13,9 @@ leaf makes them its witnesses, and it acknowledges a write. The remaining nodes 
 first run is therefore also one in the second, where it loses that write without a report. `FORCE` recovers the same rows, and reports
 the interval.
 
+An independent check made both runs on real processes. The partner refused in both, and `FORCE` restored the same rows. The argument
+assumes that a solo leaf keeps writing after it has lost all of its witnesses, as [the guarantees](../../../docs/guarantees.md) promise. If
+the former witnesses had to confirm their replacement, they could tell the runs apart, but their loss would stop all writes.
+
 **Tests.** `ForcedElectionTest.StalePartnerTakesOver` is the first run, and is expected to fail.
 `ForcedElectionTest.StalePartnerDoesNotServeWithoutTheWritesOfLostWitnesses` is the second.
