@@ -1,10 +1,7 @@
 #include "binlog/json_encoding.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
 #include <bit>
-#include <cstdlib>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -12,6 +9,7 @@
 #include "binlog/column_encoding.h"
 #include "binlog/event.h"
 #include "mysql/constants.h"
+#include "types/json_binary_scalar.h"
 #include "types/json_visitor.h"
 
 namespace twinleaf::binlog {
@@ -59,9 +57,9 @@ FieldType WriteSqlScalar(JsonSqlType type, const std::string& text, ByteWriter& 
     return FieldType::kTime;
   }
   if (type >= JsonSqlType::kBit) {
-    constexpr std::string_view kPrefix = "base64:type";
-    absl::Base64Unescape(text.substr(text.rfind(':') + 1), writer.output());
-    return static_cast<FieldType>(std::strtoul(text.c_str() + kPrefix.size(), nullptr, 10));
+    JsonBinaryScalar scalar = ParseJsonBinaryScalar(text);
+    *writer.output() = std::move(scalar.bytes);
+    return static_cast<FieldType>(scalar.field_type);
   }
   writer.WriteFixed(PackDateTime(ParseDateTime(text).value_or(ParsedDateTime()).value));
   if (type == JsonSqlType::kDate) return FieldType::kDate;

@@ -9,6 +9,7 @@
 #include "base/interruption.h"
 #include "types/conversion.h"
 #include "types/format.h"
+#include "types/json_binary_scalar.h"
 #include "types/json_visitor.h"
 #include "types/key_encoding.h"
 
@@ -293,8 +294,9 @@ void AppendSqlScalarKey(JsonSqlType type, std::string text, std::string* key) {
     return;
   }
   if (type >= JsonSqlType::kBit) {
-    key->push_back(static_cast<char>(ReadFieldType(text)));
-    absl::Base64Unescape(text.substr(text.rfind(':') + 1), &text);
+    JsonBinaryScalar scalar = ParseJsonBinaryScalar(text);
+    key->push_back(static_cast<char>(scalar.field_type));
+    text = std::move(scalar.bytes);
   }
   AppendSortKey(text, Collation::kBinary, key);
 }
@@ -414,6 +416,13 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
       return MakeSqlScalar(text, is_timestamp ? JsonSqlType::kTimestamp : DetectSqlType(text));
     }
   }
+}
+
+JsonBinaryScalar ParseJsonBinaryScalar(std::string_view text) {
+  JsonBinaryScalar scalar{.field_type = ReadFieldType(text)};
+  text.remove_prefix(text.rfind(':') + 1);
+  absl::Base64Unescape({text.data(), text.size()}, &scalar.bytes);
+  return scalar;
 }
 
 Value GetJsonScalar(const JsonDocument& document) {

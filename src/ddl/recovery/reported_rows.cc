@@ -2,16 +2,15 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <chrono>
 #include <string>
 #include <utility>
 
 #include "ddl/definitions/table_editor.h"
 #include "ddl/names.h"
+#include "ddl/recovery/json_expression.h"
 #include "sql/formatter.h"
 #include "types/format.h"
-#include "types/json.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::ddl {
@@ -67,54 +66,9 @@ std::string_view GetOutcomeName(ReportedBranch::Outcome outcome, const ReportedC
                                                                : "in_doubt_rolled_back";
 }
 
-bool HasSqlScalar(const JsonDocument& document) {
-  return document.is_structured() ? std::any_of(document.begin(), document.end(), HasSqlScalar)
-                                  : GetJsonSqlType(document) != JsonSqlType::kNone;
-}
-
-// Returns an expression for `document` that keeps the decimals, dates and times which JSON text
-// would turn into floating-point numbers and strings.
-std::string FormatJsonExpression(const JsonDocument& document) {
-  if (!HasSqlScalar(document))
-    return fmt::format("CAST({} AS JSON)", QuoteString(FormatJson(document)));
-  if (document.is_structured()) {
-    std::vector<std::string> arguments;
-    for (const auto& item : document.items()) {
-      if (document.is_object()) arguments.push_back(QuoteString(item.key()));
-      arguments.push_back(FormatJsonExpression(item.value()));
-    }
-    return fmt::format("JSON_{}({})", document.is_object() ? "OBJECT" : "ARRAY",
-                       fmt::join(arguments, ", "));
-  }
-  const std::string text = GetJsonString(document).value_or("");
-  std::string scalar = QuoteString(text);
-  switch (GetJsonSqlType(document)) {
-    case JsonSqlType::kDecimal:
-      scalar = text.find('.') == std::string::npos ? "CAST(" + text + " AS DECIMAL(65))" : text;
-      break;
-    case JsonSqlType::kDate:
-      scalar.insert(0, "DATE ");
-      break;
-    case JsonSqlType::kTime:
-      scalar.insert(0, "TIME ");
-      break;
-    case JsonSqlType::kDateTime:
-    case JsonSqlType::kTimestamp:
-      scalar.insert(0, "TIMESTAMP ");
-      break;
-    default:
-      scalar = QuoteString(FormatJson(document));
-  }
-  return fmt::format("CAST({} AS JSON)", scalar);
-}
-
 std::string FormatEquality(const catalog::Column& column, const Value& value) {
-  if (value.kind() == ValueKind::kJson) {
-    if (const JsonDocument document = GetJsonDocument(value); HasSqlScalar(document)) {
-      return sql::QuoteIdentifier(column.name) + " = " + FormatJsonExpression(document);
-    }
-  }
-  return sql::QuoteIdentifier(column.name) + " = " + FormatLiteral(value);
+  return sql::QuoteIdentifier(column.name) + " = " +
+         (value.kind() == ValueKind::kJson ? FormatJsonExpression(value) : FormatLiteral(value));
 }
 
 bool IsAssignable(const catalog::Column& column) {

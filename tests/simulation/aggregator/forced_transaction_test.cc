@@ -595,6 +595,52 @@ TEST_F(UndoStatementTest, JsonDocumentsKeepTheTypesOfTheirScalars) {
   EXPECT_EQ(Query(query), rows);
 }
 
+TEST_F(UndoStatementTest, AssignedJsonDocumentsKeepScalarsFromColumnsOfEveryType) {
+  Execute("CREATE TABLE documents (id INT PRIMARY KEY, body JSON)");
+  Execute(
+      "CREATE TABLE scalars (a TIMESTAMP(3), b TIMESTAMP, c BIT(12), d BIT(64), e BINARY(3), "
+      "f VARBINARY(3), g TINYBLOB, h BLOB, i MEDIUMBLOB, j LONGBLOB, k INT UNSIGNED, l BIGINT)");
+  Execute(
+      "INSERT INTO scalars VALUES ('2020-01-02 03:04:05.5', FROM_UNIXTIME(1), 261, ~0, x'ff', '', "
+      "x'00ff', 'it''s', x'5c80', '', 7, 1 << 40)");
+  const int other_id = FindId(FindLeafOfOtherPair(), healthy_id_ + 1);
+  for (const int id : {healthy_id_, other_id}) {
+    Execute(fmt::format(
+        "INSERT INTO documents SELECT {}, JSON_ARRAY(a, b, c, d, e, f, g, h, i, j, k, l) "
+        "FROM scalars",
+        id));
+  }
+  const std::string query =
+      "SELECT id, JSON_EXTRACT(body, CONCAT('$[', n - 1, ']')), "
+      "JSON_TYPE(JSON_EXTRACT(body, CONCAT('$[', n - 1, ']'))) "
+      "FROM documents JOIN numbers ON n <= 12 ORDER BY id, n";
+  const std::string rows = Query(query);
+  ASSERT_THAT(rows, HasSubstr("\"1970-01-01 00:00:01.000000\",TIMESTAMP"));
+  StopFirstLeaf();
+  CommitCutTransaction(fmt::format("UPDATE documents SET body = '1' WHERE id = {}", healthy_id_));
+  CommitCutTransaction(fmt::format("DELETE FROM documents WHERE id = {}", other_id));
+  ForceStaleLeaf();
+  EXPECT_EQ(RunUndoStatements(), 2);
+  EXPECT_EQ(Query(query), rows);
+}
+
+TEST_F(UndoStatementTest, JsonTimestampOutsideTheUtcRangeKeepsItsValue) {
+  Execute("CREATE TABLE documents (id INT PRIMARY KEY, time TIMESTAMP, body JSON)");
+  Execute("SET time_zone = '-05:00'");
+  Execute(fmt::format("INSERT INTO documents VALUES ({}, FROM_UNIXTIME(1), CAST(time AS JSON))",
+                      healthy_id_));
+  Execute("SET time_zone = '+00:00'");
+  ASSERT_EQ(Query("SELECT JSON_TYPE(body) FROM documents"), "TIMESTAMP");
+  StopFirstLeaf();
+  CommitCutTransaction(fmt::format("DELETE FROM documents WHERE id = {}", healthy_id_));
+  ForceStaleLeaf();
+  EXPECT_EQ(RunUndoStatements(), 1);
+  EXPECT_EQ(Query("SELECT body FROM documents"), "\"1969-12-31 19:00:01.000000\"");
+  // An expected failure: journal/bugs/open/undo-changes-type-of-json-timestamp.md.
+  const std::string type = Query("SELECT JSON_TYPE(body) FROM documents");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(type, "TIMESTAMP"), "DATETIME");
+}
+
 class ReferenceRepairTest : public ForcedTransactionTest {
  protected:
   void SetUp() override { StartWithTable(6); }

@@ -10,6 +10,6 @@ another column.
 **Fix.** An `UPDATE` assigns only the changed columns. Statements and row images build a document with decimals, dates or times from
 typed expressions.
 
-**Limit.** In a document that is assigned, a `TIMESTAMP` scalar becomes a `DATETIME`, and a binary scalar the string that it prints as.
+A [later fix](undo-changes-types-of-json-scalars.md) covers the other types.
 
 **Test.** `UndoStatementTest.JsonDocumentsKeepTheTypesOfTheirScalars` failed without the fix.
