@@ -157,6 +157,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A reader of the binary log takes an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
+- [An undo statement changes the type of a JSON `TIMESTAMP` outside the range in UTC (open)](bugs/open/undo-changes-type-of-json-timestamp.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
 - [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
 
@@ -419,6 +420,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [FORCE revived rows that were deleted after a change of the primary key](bugs/fixed/recovery/force-revives-rows-deleted-after-key-change.md)
 - [FORCE commits a transaction that got error 1213](bugs/fixed/recovery/force-revives-withdrawn-commit.md)
 - [FORCE skipped a leaf that was down during its removal](bugs/fixed/recovery/force-skips-leaf-under-removal.md)
+- [FORCE took a partly rebuilt leaf for the lost disk that it had replaced](bugs/fixed/recovery/force-skips-partly-rebuilt-leaf.md)
 - [FORCE did not report the rows that a disk image from the middle of a key change lacked](bugs/fixed/recovery/force-trusts-image-from-index-build.md)
 - [A forced election made leaves delete the only copies of partitions](bugs/fixed/recovery/forced-master-deletes-moved-copies.md)
 - [A forced master reused table ids](bugs/fixed/recovery/forced-master-reuses-ids.md)
@@ -440,6 +442,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
 - [An undo statement deleted the children of a parent whose key had changed](bugs/fixed/recovery/undo-cascades-to-children.md)
 - [An undo statement changed the decimal numbers of a JSON column](bugs/fixed/recovery/undo-changes-json-numbers.md)
+- [An undo statement changed the types of binary, `TIMESTAMP` and integer scalars in JSON](bugs/fixed/recovery/undo-changes-types-of-json-scalars.md)
 - [The undo statements of FORCE deleted rows that a job or the repair had moved](bugs/fixed/recovery/undo-deletes-moved-rows.md)
 - [The undo statements of FORCE erased columns that were converted later](bugs/fixed/recovery/undo-erases-converted-column.md)
 
