@@ -83,14 +83,21 @@ void ShortenRow(Table& table) {
   }
 }
 
-void AddAutoIncrementIndex(Table& table) {
+std::optional<uint32_t> FindUnindexedAutoIncrementColumn(const Table& table) {
   const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
   if (!position || std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
         return !index.is_hidden && index.columns[0].position == *position;
       })) {
-    return;
+    return std::nullopt;
   }
-  table.indexes.push_back({.name = "#auto_increment", .columns = {{*position}}});
+  return position;
+}
+
+void AddAutoIncrementIndex(Table& table) {
+  if (const std::optional<uint32_t> position = FindUnindexedAutoIncrementColumn(table)) {
+    table.indexes.push_back(
+        {.name = fmt::format("#auto_increment_{}", table.version), .columns = {{*position}}});
+  }
 }
 
 void ConstraintNames::AddTable(const Table& table) {

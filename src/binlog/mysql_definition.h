@@ -2,6 +2,7 @@
 #define TWINLEAF_BINLOG_MYSQL_DEFINITION_H_
 
 #include <map>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -16,7 +17,10 @@ namespace twinleaf::binlog {
 // of `table` fits in 65,535 bytes.
 void ShortenRow(catalog::Table& table);
 
-// Adds an index if the AUTO_INCREMENT column of `table` begins none.
+// Returns the position of the AUTO_INCREMENT column of `table` if that column begins no index.
+std::optional<uint32_t> FindUnindexedAutoIncrementColumn(const catalog::Table& table);
+
+// Adds an index on that column. The log never drops it, so each table version has another name.
 void AddAutoIncrementIndex(catalog::Table& table);
 
 // In MySQL, the name of a foreign key, and that of a check, is unique in its database.

@@ -109,6 +109,16 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
   return settings;
 }
 
+// A replica has an index for a column that was unindexed before. Its name is unknown, because the
+// table can have been created by hand.
+bool NeedsAutoIncrementIndex(const Table& old_table, const Table& table) {
+  const std::optional<uint32_t> position = FindUnindexedAutoIncrementColumn(table);
+  if (!position) return false;
+  const std::optional<uint32_t> old_position = FindUnindexedAutoIncrementColumn(old_table);
+  return !old_position ||
+         old_position != FindSourceColumn(old_table, table, table.columns[*position]);
+}
+
 // Removes the constraints whose logged names are their own both before and after a RENAME TABLE,
 // which adapts those by itself.
 template <typename Constraint>
@@ -261,9 +271,10 @@ class StatementCollector {
     AddRenameStatement();
     std::ranges::move(last_statements_, std::back_inserter(statements_));
     for (const TablePointer& table : created_tables) {
-      AddStatement(table->database,
-                   introspection::FormatCreateTable(
-                       RemoveDistribution(AdaptTable(*table, new_names_)), {}, GetSyntax()));
+      Table definition = AdaptTable(*table, new_names_);
+      if (HasSessionSettings()) AddAutoIncrementIndex(definition);
+      AddStatement(table->database, introspection::FormatCreateTable(RemoveDistribution(definition),
+                                                                     {}, GetSyntax()));
     }
     for (const auto& [name, database] : new_.databases()) {
       for (const auto& [view_name, view] : database.views) AddViewStatement(view);
@@ -297,7 +308,6 @@ class StatementCollector {
   Table AdaptTable(Table table, const ConstraintNames& names) const {
     if (!HasSessionSettings()) return table;
     ShortenRow(table);
-    AddAutoIncrementIndex(table);
     names.RenameRepeatedConstraints(table);
     return table;
   }
@@ -354,6 +364,8 @@ class StatementCollector {
     if (!values.time_zone.is_utc()) settings.time_zone = values.time_zone.GetName();
     Table old_definition = AdaptTable(old_table, old_names_);
     Table definition = AdaptTable(table, new_names_);
+    if (HasSessionSettings() && NeedsAutoIncrementIndex(old_table, table))
+      AddAutoIncrementIndex(definition);
     if (ignores_constraints && HasSessionSettings()) {
       RemoveAdaptedConstraints(old_definition.foreign_keys, definition.foreign_keys);
       RemoveAdaptedConstraints(old_definition.checks, definition.checks);

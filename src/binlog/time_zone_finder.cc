@@ -32,6 +32,13 @@ TimeZoneFinder::TimeZoneFinder(const catalog::Table& table) : table_(table) {
       columns_.push_back({position, *std::move(value)});
     }
   }
+  for (const catalog::CheckConstraint& check : table.checks) {
+    if (!check.is_enforced || check.state != catalog::SchemaState::kPublic) continue;
+    // Unlike a WHERE clause, a check accepts NULL.
+    StatusOr<expression::ExpressionPtr> condition =
+        ddl::BindStoredExpression(fmt::format("({}) is not false", check.expression), table);
+    if (condition.ok() && MayUseTimeZone(**condition)) checks_.push_back(*std::move(condition));
+  }
 }
 
 bool TimeZoneFinder::HasStoredValues(RowView row, TimeZone time_zone) const {
@@ -39,6 +46,9 @@ bool TimeZoneFinder::HasStoredValues(RowView row, TimeZone time_zone) const {
   context.time_zone = time_zone;
   context.strict = false;
   context.allow_zero_dates = context.allow_zero_date_parts = true;
+  for (const expression::ExpressionPtr& condition : checks_) {
+    if (!condition->EvaluateCondition(row, context).value_or(false)) return false;
+  }
   return std::ranges::all_of(columns_, [&](const DependentColumn& dependent) {
     const catalog::Column& column = table_.columns[dependent.position];
     Value value;

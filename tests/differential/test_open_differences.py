@@ -14,6 +14,37 @@ def make_case(name, mark, *statements):
 # The last statement of each case differs.
 CASES = [
     make_case(
+        "bit-to-blob",
+        known_bug("journal/bugs/open/alter-converts-bits-to-digits.md"),
+        "CREATE TABLE t (id INT PRIMARY KEY, flags BIT(8))",
+        "INSERT INTO t VALUES (1, 49)",
+        "ALTER TABLE t MODIFY flags BLOB",
+        "SELECT HEX(flags) FROM t",
+    ),
+    make_case(
+        "reduced-scale-of-double",
+        known_bug("journal/bugs/open/alter-rounds-doubles.md"),
+        "CREATE TABLE t (id INT PRIMARY KEY, price DOUBLE(10, 4))",
+        "INSERT INTO t VALUES (1, 1.2345)",
+        "ALTER TABLE t MODIFY price DOUBLE(10, 2)",
+        "SELECT price * 1e2 FROM t",
+    ),
+    make_case(
+        "checksum-with-rare-integer-function",
+        known_bug("journal/bugs/open/checksum-of-some-expression-indexes.md"),
+        "CREATE TABLE t (id INT PRIMARY KEY, KEY ((BIT_LENGTH(id))))",
+        "INSERT INTO t VALUES (1)",
+        "CHECKSUM TABLE t",
+    ),
+    make_case(
+        "checksum-without-strict-mode",
+        known_bug("journal/bugs/open/checksum-of-some-expression-indexes.md"),
+        "SET sql_mode = ''",
+        "CREATE TABLE t (id INT PRIMARY KEY, name CHAR(3) NOT NULL, KEY ((LOWER(name))))",
+        "INSERT INTO t VALUES (1, 'Oak')",
+        "CHECKSUM TABLE t",
+    ),
+    make_case(
         "ssl-version",
         known_bug("journal/bugs/open/ssl-version-is-missing.md"),
         "SHOW STATUS LIKE 'Ssl_version'",

@@ -130,7 +130,13 @@ class ChannelApplier {
   binlog::RowApplier::Target MakeRowTarget() {
     return {.execute = [this](const std::string& text) { return session_.Execute(text); },
             .change_rows = std::bind_front(&InternalSession::ExecuteRowChange, &session_),
-            .count_warnings = [this] { return session_.session().evaluation().warnings.count(); },
+            .count_warnings =
+                [this] {
+                  const WarningList& warnings = session_.session().evaluation().warnings;
+                  return warnings.count() - std::ranges::count(warnings.stored(),
+                                                               Warning::Level::kNote,
+                                                               &Warning::level);
+                },
             .advance_sequence =
                 [this](const catalog::Table& table, uint32_t position, uint64_t value) {
                   return thread_.server().sequences.AdvancePast(thread_.data_client(),

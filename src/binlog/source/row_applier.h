@@ -24,7 +24,7 @@ class RowApplier {
     std::function<StatusOr<uint64_t>(const std::string&)> execute;
     // The statement can have literals with kDocumentIntroducer, and assigns STORED columns.
     std::function<StatusOr<uint64_t>(const catalog::Table&, std::string_view)> change_rows;
-    // Of the last statement.
+    // Of the last statement, without notes.
     std::function<uint64_t()> count_warnings;
     // Makes the AUTO_INCREMENT column at `position` generate values above `value`.
     std::function<Status(const catalog::Table&, uint32_t position, uint64_t value)>

@@ -46,6 +46,14 @@ bool HasTime(TypeKind kind) {
   return kind == TypeKind::kTime || kind == TypeKind::kDateTime || kind == TypeKind::kTimestamp;
 }
 
+// Returns whether the text of a date and time ends with an offset such as "+02:00".
+bool HasUtcOffset(std::string_view text) {
+  constexpr size_t kOffsetSize = 6;
+  if (text.size() <= kOffsetSize) return false;
+  const std::string_view suffix = text.substr(text.size() - kOffsetSize);
+  return (suffix[0] == '+' || suffix[0] == '-') && suffix[3] == ':';
+}
+
 // A column that a statement creates, adds or changes.
 struct DefinedColumn {
   const sql::ColumnDefinition* definition = nullptr;
@@ -287,11 +295,17 @@ class EffectChecker {
 
   static bool HasZonedDefault(const DefinedColumn& column) {
     const sql::Expression* value = column.default_value;
-    const bool is_timestamp = column.definition->name.empty()
-                                  ? column.old_column->type.id == TypeId::kTimestamp
-                                  : column.definition->type.kind == TypeKind::kTimestamp;
-    return is_timestamp && value != nullptr && value->kind == sql::Expression::Kind::kLiteral &&
-           value->text.find_first_of("123456789") != std::string::npos;
+    if (value == nullptr || value->kind != sql::Expression::Kind::kLiteral) return false;
+    const bool has_definition = !column.definition->name.empty();
+    const TypeKind kind = column.definition->type.kind;
+    if (has_definition ? kind == TypeKind::kTimestamp
+                       : column.old_column->type.id == TypeId::kTimestamp) {
+      return !HasUtcOffset(value->text) &&
+             value->text.find_first_of("123456789") != std::string::npos;
+    }
+    // The other temporal types store the local time of such an instant.
+    return HasUtcOffset(value->text) &&
+           (has_definition ? HasDate(kind) || HasTime(kind) : column.old_column->type.IsTemporal());
   }
 
   bool HasZonedValues(const DefinedColumn& column) const {
@@ -306,13 +320,27 @@ class EffectChecker {
     const sql::Expression* value = column.default_value;
     if (value == nullptr || value->kind == sql::Expression::Kind::kLiteral) return false;
     if (kind == TypeKind::kTimestamp) return value->name != "now";
+    if (value->kind == sql::Expression::Kind::kFunction &&
+        (IsOneOf(value->name, {"utc_date", "utc_time", "utc_timestamp"}) ||
+         (value->name == "unix_timestamp" && value->arguments.empty()))) {
+      return false;
+    }
     return IsDefaultEvaluated(column, expression::kUsesStatementTime) || MayUseTimeZone(*value);
   }
 
   bool MayUseTimeZone(const sql::Expression& node) const {
-    if (node.kind == sql::Expression::Kind::kColumn) {
+    using Kind = sql::Expression::Kind;
+    if (node.kind == Kind::kColumn) {
+      for (const DefinedColumn& column : columns_) {
+        if (catalog::AreNamesEqual(column.definition->name, node.name))
+          return column.definition->type.kind == TypeKind::kTimestamp;
+      }
       const std::optional<uint32_t> position = table_->FindColumn(node.name);
       return !position || table_->columns[*position].type.id == TypeId::kTimestamp;
+    }
+    if (node.kind == Kind::kOperator && node.op == sql::Operator::kIsNull &&
+        node.arguments[0]->kind == Kind::kColumn) {
+      return false;
     }
     return IsOneOf(node.name, {"convert_tz", "from_unixtime", "unix_timestamp"}) ||
            std::ranges::any_of(node.arguments, [&](const sql::ExpressionPointer& argument) {

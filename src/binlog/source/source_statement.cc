@@ -21,6 +21,7 @@
 #include "sql/parser.h"
 #include "sql/text_conversion.h"
 #include "types/format.h"
+#include "types/latin1.h"
 #include "types/utf8.h"
 
 namespace twinleaf::binlog {
@@ -274,6 +275,14 @@ std::vector<std::string> ListChangedDatabases(const SourceStatement& statement) 
   return databases;
 }
 
+// Returns whether `character_set` has each character of `text`, which is UTF-8.
+bool CanEncodeText(const std::string& text, std::optional<CharacterSet> character_set) {
+  constexpr uint8_t kFirstLeadOfFourBytes = 0xf0;
+  if (character_set == CharacterSet::kLatin1) return DecodeLatin1(EncodeLatin1(text)) == text;
+  if (character_set != CharacterSet::kUtf8mb3) return character_set == CharacterSet::kUtf8mb4;
+  return std::ranges::all_of(text, [](uint8_t byte) { return byte < kFirstLeadOfFourBytes; });
+}
+
 // Returns the text in UTF-8.
 StatusOr<std::string> DecodeText(const SourceStatement& statement) {
   constexpr uint16_t kSwe7CollationIds[] = {10, 82};  // It has other letters in place of ASCII.
@@ -287,16 +296,20 @@ StatusOr<std::string> DecodeText(const SourceStatement& statement) {
     return MakeUnsupportedError(fmt::format("text in the character_set_client of collation {}",
                                             statement.client_collation_id));
   }
-  // MySQL converts literals to the connection's character set, which can lose characters.
-  if (connection != client && connection != CharacterSet::kUtf8mb4 &&
-      (connection != CharacterSet::kUtf8mb3 || client != CharacterSet::kLatin1)) {
+  std::string text =
+      client == CharacterSet::kLatin1
+          ? sql::DecodeLatin1Statement(statement.text, GetDialect(statement.sql_mode_flags))
+          : statement.text;
+  // MySQL converts literals to the connection's character set, which can lose characters. It takes
+  // the bytes of a binary client as they are.
+  if (connection != client &&
+      (!CanEncodeText(text, connection) ||
+       (client == CharacterSet::kBinary && connection == CharacterSet::kLatin1))) {
     return MakeUnsupportedError(
         fmt::format("converting text to the character_set_connection of collation {}",
                     statement.connection_collation_id));
   }
-  return client == CharacterSet::kLatin1
-             ? sql::DecodeLatin1Statement(statement.text, GetDialect(statement.sql_mode_flags))
-             : statement.text;
+  return text;
 }
 
 // Twinleaf's binary log has no accounts, so it gives each view a fixed definer and SQL SECURITY

@@ -53,10 +53,16 @@ bool IsChangedSilently(const Value& value, const DataType& source, const DataTyp
 
 template <typename Number>
 std::optional<std::string> ReadFloatingPoint(const DataType& type, ByteReader& reader) {
-  const double number = ReadFiniteNumber<Number>(reader);
+  double number = ReadFiniteNumber<Number>(reader);
   if (type.scale != kFloatingScale &&
       IsChangedSilently(Value::Double(number), DataType::Double(), type)) {
     return std::nullopt;
+  }
+  // FLOAT(8,2) stores its maximum 999999.99 as 1000000, which is out of range as a literal.
+  if (type.id == TypeId::kFloat && type.scale != kFloatingScale && type.length != 0) {
+    const double maximum =
+        std::pow(10.0, type.length - type.scale) - 1 / std::pow(10.0, type.scale);
+    if (static_cast<float>(maximum) == std::abs(number)) number = std::copysign(maximum, number);
   }
   return fmt::format("{:.16e}", number);
 }

@@ -39,6 +39,8 @@ def run_statements(connection, *statements):
         ("sql_mode = TIME_TRUNCATE_FRACTIONAL", "ADD due TIME DEFAULT '1:2:3.7'", "TIME_TRUNCATE"),
         ("sql_mode = ALLOW_INVALID_DATES", "MODIFY note DATE", "ALLOW_INVALID_DATES"),
         ("NAMES cp1251", "ADD city CHAR(9) DEFAULT 'Zürich'", "character_set_client"),
+        ("character_set_connection = latin1", "ADD city CHAR(9) DEFAULT 'Łódź'", "_connection"),
+        ("character_set_connection = utf8mb3", "ADD icon CHAR(9) DEFAULT '🌳'", "_connection"),
         (
             "default_collation_for_utf8mb4 = utf8mb4_general_ci",
             "ADD city TEXT CHARSET utf8mb4",
@@ -67,6 +69,8 @@ def test_schema_change_that_its_settings_do_not_affect_is_applied(source, connec
         ("sql_mode = 'ANSI,TRADITIONAL,ALLOW_INVALID_DATES'", "t ADD d DATE"),
         ("NAMES cp1251", "t ADD e CHAR(9) DEFAULT 'Bern'"),
         ("NAMES latin1 COLLATE latin1_german2_ci", "t ADD f CHAR(9) DEFAULT 'Zürich'"),
+        ("character_set_connection = utf8mb3", "t ADD k CHAR(9) DEFAULT 'Zürich'"),
+        ("character_set_connection = latin1", "t ADD l CHAR(9) DEFAULT 'Zürich'"),
         ("@unused = 0", "t ADD g CHAR(9) /*!80400 DEFAULT '/*!80400' */ /*!90000 UNIQUE */"),
         (
             "sql_mode = ''",
@@ -100,12 +104,23 @@ def test_system_time_zone_without_a_fixed_offset_stops_a_conversion(start_cluste
             "INSERT INTO shop.t VALUES (1, '2024-07-01')",
             "ALTER TABLE shop.t ADD changed TIMESTAMP DEFAULT NOW()",
             "ALTER TABLE shop.t MODIFY id BIGINT",
+            "ALTER TABLE shop.t ADD is_new INT AS (changed IS NULL) STORED",
+            "ALTER TABLE shop.t ADD price INT DEFAULT 2, ADD total INT AS (price * 3) STORED",
+            "ALTER TABLE shop.t ADD created DATETIME DEFAULT (UTC_TIMESTAMP())",
+            "ALTER TABLE shop.t ADD epoch BIGINT DEFAULT (UNIX_TIMESTAMP())",
+            "ALTER TABLE shop.t ADD due TIMESTAMP DEFAULT '2030-01-01 00:00:00+02:00'",
             "SET time_zone = '+00:00'",
         )
         wait_for_replica(connection, source)
         assert_equal_rows(source, connection, "shop")
-        run_with_setting(source, "time_zone = SYSTEM", "ALTER TABLE shop.t MODIFY day TIMESTAMP")
-        assert "time_zone = SYSTEM" in wait_for_channel_error(connection, source)
+        for change in [
+            "ADD ends DATETIME DEFAULT '2030-01-01 00:00:00+02:00'",
+            "MODIFY day TIMESTAMP",
+        ]:
+            run_with_setting(source, "time_zone = SYSTEM", f"ALTER TABLE shop.t {change}")
+            assert "time_zone = SYSTEM" in wait_for_channel_error(connection, source)
+            query(connection, "SET GLOBAL gtid_purged = %s", "+" + get_position(source)[2])
+            query(connection, "START REPLICA")
 
 
 def test_documents_keep_the_types_of_their_scalars(source, connection):
@@ -175,6 +190,50 @@ def test_invalid_date_beside_an_invalid_enum_stops_the_channel(source, connectio
     insertion = f"INSERT INTO {database}.t VALUES (1, 'z', '2020-02-31')"
     run_with_setting(source, "sql_mode = ALLOW_INVALID_DATES", insertion)
     assert "invalid ENUM value" in wait_for_channel_error(connection, source)
+
+
+def test_rounded_virtual_value_beside_an_invalid_enum_is_applied(source, connection, database):
+    query(source, "CREATE TABLE t (id INT, kind ENUM('a'), share DECIMAL(5, 1) AS (id / 3))")
+    query(source, "INSERT IGNORE INTO t (id, kind) VALUES (1, 'z')")
+    assert not wait_for_channel_error(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_limits_of_a_float_with_a_scale_are_applied(source, connection, database, key):
+    for statement in [
+        f"CREATE TABLE t (id INT {key}, price FLOAT(8, 2), latitude FLOAT(10, 6))",
+        "INSERT INTO t VALUES (1, 999999.99, -9999.999999), (2, -999999.99, 9999.999999)",
+        "UPDATE t SET id = 3 WHERE id = 1",
+        "DELETE FROM t WHERE id = 2",
+    ]:
+        query(source, statement)
+        assert not wait_for_channel_error(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+def test_rows_are_changed_after_a_reduction_of_their_scale(source, connection, database):
+    run_statements(
+        source,
+        "CREATE TABLE t (id INT PRIMARY KEY, price DOUBLE(10, 4), n INT)",
+        "INSERT INTO t VALUES (1, 1.2345, 0), (2, 2.3412, 0)",
+        "ALTER TABLE t MODIFY price DOUBLE(10, 2)",
+        "UPDATE t SET n = 1",
+        "DELETE FROM t WHERE id = 2",
+    )
+    assert not wait_for_channel_error(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+@known_bug("journal/bugs/open/rebuild-recomputes-stored-columns.md")
+def test_stored_column_is_equal_after_a_rebuild_in_another_time_zone(source, connection, database):
+    query(source, "CREATE TABLE t (id INT, created TIMESTAMP, day DATE AS (DATE(created)) STORED)")
+    insertion = f"INSERT INTO {database}.t (created) VALUES ('2020-01-01')"
+    run_with_setting(source, "time_zone = '+09:00'", insertion)
+    run_with_setting(source, "time_zone = '+00:00'", f"ALTER TABLE {database}.t MODIFY id BIGINT")
+    has_stopped = wait_for_channel_error(connection, source)
+    expected, actual = (query(server, "SELECT day FROM t") for server in (source, connection))
+    assert_known_bug_fixed(has_stopped or actual == expected, f"{actual} instead of {expected}")
 
 
 @pytest.mark.parametrize(

@@ -393,6 +393,67 @@ def test_generated_values_have_the_time_zone_of_their_writer(connection, compare
     compare_replica()
 
 
+def test_checks_have_the_time_zone_of_their_writer(connection, compare_replica):
+    query(connection, "CREATE TABLE t (id INT, created TIMESTAMP, CHECK (HOUR(created) < 6))")
+    for time_zone in ["+09:00", "-09:00"]:
+        query(connection, "SET time_zone = %s", time_zone)
+        query(connection, "INSERT INTO t VALUES (1, '2020-01-05 02:00'), (2, NULL)")
+    query(connection, "DELETE FROM t WHERE id = 2")
+    query(connection, "SET time_zone = DEFAULT")
+    compare_replica()
+
+
+def test_replica_can_have_its_own_auto_increment_index(
+    connection, database, replica, compare_replica
+):
+    query(
+        connection, "CREATE TABLE t (tenant INT, id INT AUTO_INCREMENT, PRIMARY KEY (tenant, id))"
+    )
+    query(connection, "INSERT INTO t (tenant) VALUES (1)")
+    compare_replica()
+    name = query(replica, f"SHOW INDEX FROM {database}.t WHERE Key_name != 'PRIMARY'")[0][2]
+    query(replica, f"ALTER TABLE {database}.t RENAME KEY `{name}` TO by_id")
+    for change in [
+        "RENAME COLUMN id TO code",
+        "MODIFY code BIGINT AUTO_INCREMENT",
+        *["ADD KEY k (code)", "DROP KEY k"] * 2,
+    ]:
+        query(connection, f"ALTER TABLE t {change}")
+    compare_replica()
+
+
+@pytest.mark.parametrize(
+    ("time_zone", "statement"),
+    [
+        pytest.param(
+            "+09:00",
+            "ALTER TABLE t MODIFY n BIGINT",
+            id="rebuild",
+            marks=known_bug("journal/bugs/open/rebuild-recomputes-stored-columns.md"),
+        ),
+        pytest.param(
+            "Europe/Berlin",
+            "UPDATE t SET ends = '2020-07-05'",
+            id="two-offsets",
+            marks=known_bug("journal/bugs/open/row-with-two-utc-offsets.md"),
+        ),
+    ],
+)
+def test_replica_keeps_local_dates(connection, database, replica, time_zone, statement):
+    query(connection, "SET time_zone = %s", time_zone)
+    query(
+        connection,
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT, starts TIMESTAMP, ends TIMESTAMP,"
+        " local_start DATETIME AS (starts) STORED, local_end DATETIME AS (ends) STORED)",
+    )
+    query(connection, "INSERT INTO t (id, starts) VALUES (1, '2020-01-05')")
+    query(connection, statement)
+    wait_for_replica(replica, connection)
+    sql = f"SELECT local_start, local_end FROM {database}.t"
+    expected, actual = query(connection, sql), query(replica, sql)
+    assert_known_bug_fixed(actual == expected, f"the replica has {actual} instead of {expected}")
+
+
 PARENT = "CREATE TABLE parent (id INT PRIMARY KEY, title TEXT, body TEXT)"
 NAMED_CONSTRAINTS = (
     "(id INT PRIMARY KEY, CONSTRAINT positive CHECK (id > 0),"
