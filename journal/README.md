@@ -119,10 +119,13 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Open bugs
 
 - [Some checks of accounts are missing (open)](bugs/open/account-checks-differ-from-mysql.md)
+- [ALTER TABLE converts BIT to other text than MySQL (open)](bugs/open/alter-converts-bits-to-digits.md)
+- [ALTER TABLE rounds values that MySQL keeps (open)](bugs/open/alter-rounds-doubles.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
+- [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
 - [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
@@ -142,11 +145,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
+- [MySQL computes STORED columns again when it copies a table (open)](bugs/open/rebuild-recomputes-stored-columns.md)
 - [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [A dropped account runs a statement through a removed aggregator (open)](bugs/open/removed-aggregator-outlives-drop-user.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
+- [A MySQL replica computes other values for a row with two UTC offsets (open)](bugs/open/row-with-two-utc-offsets.md)
 - [A damaged footer keeps a leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
@@ -458,6 +463,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
 - [A channel changed some logged values](bugs/fixed/replication/channel-changes-logged-values.md)
 - [A channel converted a BIT column to other text than its source](bugs/fixed/replication/channel-converts-bits-to-digits.md)
+- [A channel stopped at a note beside an invalid ENUM value](bugs/fixed/replication/channel-counts-notes-as-errors.md)
 - [A channel deleted the row with the other sign of zero](bugs/fixed/replication/channel-deletes-zero-of-other-sign.md)
 - [A channel from MySQL diverged without an error](bugs/fixed/replication/channel-diverges-from-mysql.md)
 - [A channel dropped another foreign key than its source](bugs/fixed/replication/channel-drops-key-of-other-name.md)
@@ -467,13 +473,16 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A channel stored other values if a column's type differed](bugs/fixed/replication/channel-ignores-column-types.md)
 - [A lagging channel reported no lag](bugs/fixed/replication/channel-lag-stays-zero.md)
 - [A running channel lost its password in a rotation of the cluster's secret](bugs/fixed/replication/channel-loses-password-after-rotation.md)
+- [A channel misjudged which schema changes depend on the time zone](bugs/fixed/replication/channel-misjudges-time-zone-dependence.md)
 - [A channel stalled without the account that started it](bugs/fixed/replication/channel-of-dropped-account.md)
 - [A channel computed other values for STORED columns](bugs/fixed/replication/channel-recomputes-stored-columns.md)
+- [A channel stopped at text that the source converted without loss](bugs/fixed/replication/channel-refuses-lossless-text.md)
 - [A channel applied the cluster's own transactions again](bugs/fixed/replication/channel-repeats-own-transactions.md)
 - [After FORCE, a channel applied transactions a second time](bugs/fixed/replication/channel-repeats-rows-after-force.md)
 - [A channel rounded numbers and dropped trailing spaces](bugs/fixed/replication/channel-rounds-values.md)
 - [A channel ran cascades that its source did not](bugs/fixed/replication/channel-runs-cascades-that-source-lacks.md)
 - [A channel stopped at harmless types and statements](bugs/fixed/replication/channel-stopped-at-harmless-differences.md)
+- [A channel stopped at values of FLOAT(M,D) that its source had stored](bugs/fixed/replication/channel-stops-at-float-with-scale.md)
 - [A channel stopped at the views of Twinleaf's own binary log](bugs/fixed/replication/channel-stops-at-invoker-view.md)
 - [A large or deep JSON document stopped a channel](bugs/fixed/replication/channel-stops-at-json-document.md)
 - [A schema change in the database mysql stopped a channel](bugs/fixed/replication/channel-stops-at-mysql-database.md)
@@ -491,6 +500,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [gtid_purged refused tagged GTIDs and long sets](bugs/fixed/replication/gtid-purged-refuses-sets.md)
 - [The commits of job threads left no evidence](bugs/fixed/replication/job-commits-leave-no-evidence.md)
 - [A restart after a large commit started a loop of failovers](bugs/fixed/replication/large-commit-failover-loop.md)
+- [The binary log dropped an index that a replica did not have](bugs/fixed/replication/log-drops-index-that-replica-lacks.md)
 - [A large or slow load ended the binary log](bugs/fixed/replication/long-load-ends-binary-log.md)
 - [The output of mysqlbinlog failed at CREATE DATABASE](bugs/fixed/replication/mysqlbinlog-replay-fails.md)
 - [A paused aggregator stopped a channel](bugs/fixed/replication/paused-aggregator-stops-channel.md)
@@ -498,6 +508,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
 - [A MySQL replica computed generated columns in UTC](bugs/fixed/replication/replica-computes-generated-values-in-utc.md)
+- [A MySQL replica evaluated checks in UTC](bugs/fixed/replication/replica-evaluates-checks-in-utc.md)
 - [A replica resumed in a new binary log](bugs/fixed/replication/replica-resumes-in-new-log.md)
 - [CHECK REPLICAS reported equal copies as different during an index build](bugs/fixed/replication/replicas-differ-during-index-build.md)
 - [A leaf filled its disk with a saved copy, and never started again](bugs/fixed/replication/saved-copy-fills-disk.md)
