@@ -174,10 +174,12 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One damaged old object stopped the archive](bugs/fixed/archive/damaged-last-object.md)
 - [An object that the store lost was not listed as a gap](bugs/fixed/archive/deleted-archive-object.md)
 - [An aborted multipart upload counted as a base copy](bugs/fixed/archive/empty-completion.md)
+- [Expired objects were reported as lost after the expiry period grew](bugs/fixed/archive/expired-object-is-reported-as-lost.md)
 - [Expiry deleted the log that the base copies needed](bugs/fixed/archive/expiry-deletes-log-of-base-copy.md)
 - [Expiry deleted backups below the archive's prefix](bugs/fixed/archive/expiry-deletes-nested-backup.md)
 - [A gap without a failed request renewed no base copy](bugs/fixed/archive/gap-keeps-base-copy.md)
 - [With many streams, a failover stopped the archive and restores timed out](bugs/fixed/archive/inventory-of-many-streams.md)
+- [The end of the archive could not be restored while the cluster clock ran](bugs/fixed/archive/listed-end-is-refused.md)
 - [A promoted standby lacked three global variables of its source](bugs/fixed/archive/promotion-drops-global-variables.md)
 - [PROMOTE STANDBY failed with an error that had ended](bugs/fixed/archive/promotion-fails-with-stale-error.md)
 - [The renewal of a base copy deleted the only one that a standby could use](bugs/fixed/archive/renewal-deletes-usable-copy.md)
@@ -189,6 +191,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [RESTORE ... UNTIL failed for the unknown outcome of any schema change](bugs/fixed/archive/unknown-outcome-fails-restore.md)
 - [A remount of the archive's directory lost objects](bugs/fixed/archive/unmounted-directory.md)
 - [RESTORE ... UNTIL omitted a schema change from an outage of the store](bugs/fixed/archive/until-omits-schema-change.md)
+- [The verification of archived objects used uncharged memory](bugs/fixed/archive/verification-holds-whole-sections.md)
+- [One wrong clock changed the archive's end in a cluster with two failure domains](bugs/fixed/archive/wrong-clock-in-two-failure-domains.md)
 
 ## Fixed bugs: clients
 

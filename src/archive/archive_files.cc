@@ -374,14 +374,25 @@ StatusOr<ObjectIndex> ArchiveFiles::VerifyObject(io::Disk& disk, std::string_vie
   return DescribeObjectError(location_, path, status);
 }
 
-StatusOr<bool> ArchiveFiles::MarkLostObject(std::string_view stream, uint64_t timestamp,
-                                            uint64_t expiry_timestamp) const {
+// DeleteExpiredObjects() deletes the recovery points first, and keeps at most one at or below its
+// limit. Unlike the present expiry period, they also show what a shorter one has deleted earlier.
+StatusOr<bool> ArchiveFiles::CanHaveExpired(uint64_t timestamp) const {
+  TL_ASSIGN_OR_RETURN(const std::vector<uint64_t> periods, ListNumbers(kPointDirectory));
+  TL_ASSIGN_OR_RETURN(const uint64_t first, FindFirstObject(kPointDirectory, periods));
+  TL_ASSIGN_OR_RETURN(const uint64_t second, FindFirstObject(kPointDirectory, periods, first + 1));
+  return second == 0 || timestamp < second;
+}
+
+StatusOr<bool> ArchiveFiles::MarkLostObject(std::string_view stream, uint64_t timestamp) const {
   TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location_.ListDirectory(stream));
   TL_ASSIGN_OR_RETURN(const uint64_t first, FindFirstObject(stream, ParseNumbers(names)));
   // Storage that is not mounted has no first object.
-  if (first == 0 || timestamp < std::min(first, expiry_timestamp) ||
-      std::ranges::binary_search(ParseNumbers(names, kLostMarkPrefix), timestamp)) {
+  if (first == 0 || std::ranges::binary_search(ParseNumbers(names, kLostMarkPrefix), timestamp)) {
     return false;
+  }
+  if (timestamp < first) {
+    TL_ASSIGN_OR_RETURN(const bool can_have_expired, CanHaveExpired(timestamp));
+    if (can_have_expired) return false;
   }
   TL_RETURN_IF_ERROR(location_.WriteFile(GetLostMarkPath(stream, timestamp), "\n"));
   return true;

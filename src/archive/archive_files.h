@@ -70,10 +70,8 @@ class ArchiveFiles {
   StatusOr<ObjectIndex> VerifyObject(io::Disk& disk, std::string_view stream,
                                      uint64_t timestamp) const;
   // Makes inventories omit the object's records for as long as it is unreadable. Returns false if
-  // it is marked already, or can have expired: it precedes both the stream's first object and
-  // `expiry_timestamp`.
-  StatusOr<bool> MarkLostObject(std::string_view stream, uint64_t timestamp,
-                                uint64_t expiry_timestamp = UINT64_MAX) const;
+  // it is marked already, or can have expired.
+  StatusOr<bool> MarkLostObject(std::string_view stream, uint64_t timestamp) const;
   // Returns the ascending timestamps of the objects from `first` to `last`, inclusive.
   StatusOr<std::vector<uint64_t>> ListObjects(std::string_view stream, uint64_t first,
                                               uint64_t last) const;
@@ -106,6 +104,8 @@ class ArchiveFiles {
   Status DeleteObjects(io::Disk& disk, const std::string& stream, uint64_t end_timestamp) const;
   // Deletes the pins that have ended, and returns the lowest timestamp of the others.
   StatusOr<uint64_t> FindPinnedTimestamp(io::Disk& disk, WallTime now) const;
+  // Returns whether DeleteExpiredObjects() can have deleted an object with `timestamp`.
+  StatusOr<bool> CanHaveExpired(uint64_t timestamp) const;
   // Returns the entries of a directory whose names are numbers.
   StatusOr<std::vector<uint64_t>> ListNumbers(std::string_view directory) const;
   // These return the timestamp of an object in the ascending `periods`, or zero if there is none.

@@ -226,10 +226,7 @@ StatusOr<bool> Archiver::VerifyObjects(const ArchiveFiles& files) {
     return writer_ == nullptr ||
            !writer_->IsPrimary(XXH3_64bits(name.data(), name.size()) % partition_count);
   });
-  const WallTime now = resources_.environment.clock->GetWallTime();
-  const uint64_t expiry_timestamp =
-      GetExpiryTimestamp(settings_, resources_.control->CorrectWallTime(now));
-  return verifier_.VerifyNextObjects(files, streams, expiry_timestamp, kVerificationLimits);
+  return verifier_.VerifyNextObjects(files, streams, kVerificationLimits);
 }
 
 Status Archiver::DeleteExpiredObjects(const ArchiveFiles& files) {

@@ -29,7 +29,8 @@ Inventory::Inventory(std::vector<Run> runs) {
     }
     if (run.closed_timestamp() > range.closed_timestamp) {
       range.closed_timestamp = run.closed_timestamp();
-      range.closed_wall_time = run.closed_wall_time();
+      // A leaf's timestamps can lag those of other leaves, whose commits it would then not cover.
+      range.closed_wall_time = std::min(run.closed_wall_time(), run.closed_timestamp());
     }
     range.runs.push_back(std::move(run));
   }

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "access/compression.h"
@@ -17,20 +18,52 @@ namespace {
 constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kLogArchive>();
 // The format version, and the size and the checksum of a block.
 constexpr size_t kHeaderSize = 2 * sizeof(uint32_t) + sizeof(uint64_t);
+constexpr size_t kVerificationReadSize = size_t{256} << 10;
 // Stands for the timestamp of the object that is being encoded.
 constexpr uint64_t kPendingTimestamp = UINT64_MAX;
 
 uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-StatusOr<std::string> ReadVerifiedBytes(io::File& file, uint64_t offset, uint64_t size,
-                                        uint64_t checksum) {
-  TL_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());
-  if (offset > file_size || size > file_size - offset) {
-    return MakeError(errors::kCorruption, "it is truncated");
+struct BlockHeader {
+  uint32_t payload_size = 0;
+  uint64_t checksum = 0;
+};
+
+// Fails unless `file` has the whole block at `offset`.
+StatusOr<BlockHeader> ReadBlockHeader(io::File& file, uint64_t offset) {
+  TL_ASSIGN_OR_RETURN(const std::string bytes, file.Read(offset, kHeaderSize));
+  ByteReader reader(bytes);
+  const auto version = reader.ReadFixed<uint32_t>();
+  const BlockHeader header{reader.ReadFixed<uint32_t>(), reader.ReadFixed<uint64_t>()};
+  if (reader.ok() && version != kFormatVersion) {
+    return MakeError(errors::kUnsupported, "it has format version {}, expected {}", version,
+                     kFormatVersion);
   }
-  TL_ASSIGN_OR_RETURN(std::string bytes, file.Read(offset, size));
-  if (ComputeChecksum(bytes) == checksum) return bytes;
+  TL_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());
+  if (reader.ok() && offset + kHeaderSize + header.payload_size <= file_size) return header;
+  return MakeError(errors::kCorruption, "it is truncated");
+}
+
+Status MakeChecksumError(uint64_t offset) {
   return MakeError(errors::kCorruption, "the bytes at offset {} fail their checksum", offset);
+}
+
+// Checks the checksum of the block at `offset`, and advances `offset` to its end. It holds at most
+// kVerificationReadSize bytes of the block at a time.
+Status VerifyBlock(io::File& file, uint64_t& offset) {
+  TL_ASSIGN_OR_RETURN(const BlockHeader header, ReadBlockHeader(file, offset));
+  const uint64_t start_offset = offset + kHeaderSize;
+  offset = start_offset + header.payload_size;
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  XXH3_64bits_reset(state.get());
+  for (uint64_t position = start_offset; position < offset; position += kVerificationReadSize) {
+    TL_ASSIGN_OR_RETURN(const std::string bytes,
+                        file.Read(position, std::min(kVerificationReadSize, offset - position)));
+    XXH3_64bits_update(state.get(), bytes.data(), bytes.size());
+  }
+  if (XXH3_64bits_digest(state.get()) == header.checksum) return OkStatus();
+  return MakeChecksumError(start_offset);
 }
 
 // Advances `offset` to the first section.
@@ -148,7 +181,7 @@ StatusOr<ObjectIndex> VerifyLogObject(io::File& file) {
   uint64_t offset = 0;
   TL_ASSIGN_OR_RETURN(ObjectIndex index, ReadIndex(file, offset));
   for (int i = 0; i < index.sections_size(); ++i) {
-    TL_RETURN_IF_ERROR(ReadBlock(file, offset).status());
+    TL_RETURN_IF_ERROR(VerifyBlock(file, offset));
   }
   return index;
 }
@@ -166,19 +199,12 @@ StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset, size_t max_siz
     return MakeError(errors::kOutOfMemory, "its block at offset {} exceeds {} bytes", offset,
                      max_size);
   };
-  TL_ASSIGN_OR_RETURN(const std::string header, file.Read(offset, kHeaderSize));
-  ByteReader reader(header);
-  const auto version = reader.ReadFixed<uint32_t>();
-  const auto payload_size = reader.ReadFixed<uint32_t>();
-  const auto checksum = reader.ReadFixed<uint64_t>();
-  if (reader.ok() && version != kFormatVersion) {
-    return MakeError(errors::kUnsupported, "it has format version {}, expected {}", version,
-                     kFormatVersion);
-  }
-  if (payload_size > max_size) return make_size_error();
+  TL_ASSIGN_OR_RETURN(const BlockHeader header, ReadBlockHeader(file, offset));
+  if (header.payload_size > max_size) return make_size_error();
   TL_ASSIGN_OR_RETURN(const std::string payload,
-                      ReadVerifiedBytes(file, offset + kHeaderSize, payload_size, checksum));
-  reader = ByteReader(payload);
+                      file.Read(offset + kHeaderSize, header.payload_size));
+  if (ComputeChecksum(payload) != header.checksum) return MakeChecksumError(offset + kHeaderSize);
+  ByteReader reader(payload);
   const uint64_t size = reader.ReadVarint();
   if (size > max_size) return make_size_error();
   const bool is_plausible =
@@ -187,7 +213,7 @@ StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset, size_t max_siz
   if (!is_plausible || !access::Decompress(reader.remaining(), bytes)) {
     return MakeError(errors::kCorruption, "its block at offset {} is malformed", offset);
   }
-  offset += kHeaderSize + payload_size;
+  offset += kHeaderSize + header.payload_size;
   return bytes;
 }
 

@@ -74,7 +74,8 @@ struct LogObject {
 StatusOr<LogObject> ReadLogObject(io::File& file, std::optional<PartitionId> partition,
                                   size_t max_size = SIZE_MAX);
 
-// Returns the index of `file`, and fails like ReadLogObject() if any of its sections does. Blocks.
+// Returns the index of `file`, and fails like ReadLogObject() if any of its sections is damaged.
+// Its memory does not depend on their sizes. Blocks.
 StatusOr<ObjectIndex> VerifyLogObject(io::File& file);
 
 // Returns `bytes` as a compressed block with a format version and a checksum.

@@ -58,7 +58,7 @@ void ExcludeLostRecords(const ObjectIndex& previous, const ObjectIndex& next,
 
 StatusOr<bool> ObjectVerifier::VerifyNextObjects(const ArchiveFiles& files,
                                                  std::span<const std::string> streams,
-                                                 uint64_t expiry_timestamp, Limits limits) {
+                                                 Limits limits) {
   bool has_marked_object = false;
   size_t started_stream_count = 0;
   uint64_t byte_count = 0;
@@ -80,8 +80,7 @@ StatusOr<bool> ObjectVerifier::VerifyNextObjects(const ArchiveFiles& files,
         return OkStatus();
       }
       if (!IsLostObjectError(index.status())) return index.status();
-      TL_ASSIGN_OR_RETURN(const bool is_new,
-                          files.MarkLostObject(stream_, next_timestamp_, expiry_timestamp));
+      TL_ASSIGN_OR_RETURN(const bool is_new, files.MarkLostObject(stream_, next_timestamp_));
       if (is_new) spdlog::error("{}", GetMessage(index.status()));
       has_marked_object |= is_new;
       TL_ASSIGN_OR_RETURN(next_timestamp_, files.FindLastObject(stream_, next_timestamp_ - 1));

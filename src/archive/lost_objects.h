@@ -27,9 +27,9 @@ class ObjectVerifier {
   };
 
   // Reads `streams` from their ends backwards, and continues where the previous call has stopped.
-  // Objects below `expiry_timestamp` can have expired. Returns whether it has marked an object.
+  // Returns whether it has marked an object.
   StatusOr<bool> VerifyNextObjects(const ArchiveFiles& files, std::span<const std::string> streams,
-                                   uint64_t expiry_timestamp, Limits limits);
+                                   Limits limits);
 
  private:
   std::string stream_;

@@ -49,7 +49,12 @@ WallTime ClusterClockReading::CorrectWallTime(WallTime local_time, MonotonicTime
 
 std::optional<WallTime> PeerClocks::GetClusterMedianTime(WallTime local_time,
                                                          MonotonicTime now) const {
-  if (!middle_readings_) return std::nullopt;
+  if (!middle_readings_) {
+    // Two clocks decide the time only if they agree.
+    const bool is_confirmed =
+        median_ && std::chrono::abs(median_->GetWallTime(now) - local_time) <= kMaxClockDeviation;
+    return is_confirmed ? std::optional(local_time) : std::nullopt;
+  }
   return std::clamp(local_time, middle_readings_->first.GetWallTime(now),
                     middle_readings_->second.GetWallTime(now));
 }

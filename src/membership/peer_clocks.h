@@ -53,7 +53,8 @@ class PeerClocks {
     return median_ ? std::optional(median_->GetWallTime(now)) : std::nullopt;
   }
 
-  // Returns the median of `local_time` and the readings, or nothing if two clocks would decide it.
+  // Returns the median of `local_time` and the readings, or nothing unless two clocks agree or
+  // three report.
   std::optional<WallTime> GetClusterMedianTime(WallTime local_time, MonotonicTime now) const;
 
  private:

@@ -123,8 +123,7 @@ Status MarkEnd(const archive::Settings& previous, std::string next_location, Ses
 }
 
 // Marks the lost ones among the newest objects, before the leaves' periodic verification does.
-Status VerifyNewestObjects(const archive::ArchiveFiles& files, uint64_t expiry_timestamp,
-                           io::EventLoop* loop) {
+Status VerifyNewestObjects(const archive::ArchiveFiles& files, io::EventLoop* loop) {
   constexpr size_t kMaxObjectCount = 256;
   constexpr size_t kMaxObjectCountPerStream = 32;
   constexpr uint64_t kMaxByteCount = 8 << 20;
@@ -134,19 +133,16 @@ Status VerifyNewestObjects(const archive::ArchiveFiles& files, uint64_t expiry_t
     const archive::ObjectVerifier::Limits limits{
         std::min(kMaxObjectCountPerStream, kMaxObjectCount / streams.size()),
         kMaxByteCount / streams.size()};
-    return archive::ObjectVerifier()
-        .VerifyNextObjects(files, {&streams[i], 1}, expiry_timestamp, limits)
-        .status();
+    return archive::ObjectVerifier().VerifyNextObjects(files, {&streams[i], 1}, limits).status();
   });
 }
 
 // Returns the complete ranges of the archive, with their `start` as a wall time.
 StatusOr<std::vector<archive::TimestampRange>> ListRanges(const archive::ArchiveFiles& files,
                                                           uint32_t partition_count,
-                                                          uint64_t expiry_timestamp,
                                                           io::EventLoop* loop) {
   // Marking an object needs write access.
-  VerifyNewestObjects(files, expiry_timestamp, loop).IgnoreError();
+  VerifyNewestObjects(files, loop).IgnoreError();
   TL_ASSIGN_OR_RETURN(const archive::Inventory inventory, files.ReadInventory());
   std::vector<archive::TimestampRange> ranges = inventory.ListCompleteRanges(partition_count);
   for (archive::TimestampRange& range : ranges) {
@@ -205,14 +201,10 @@ Status ShowLogArchive(const Request& request) {
   if (!settings.location().empty()) {
     TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, LocateFiles(settings, session));
     io::EventLoop* const loop = session.thread().environment().loop;
-    const WallTime now = session.thread().environment().clock->GetWallTime();
-    const uint64_t expiry_timestamp =
-        archive::GetExpiryTimestamp(settings, session.thread().control().CorrectWallTime(now));
     const uint32_t partition_count = session.thread().data_client().GetPartitionCount();
-    TL_ASSIGN_OR_RETURN(const std::vector<archive::TimestampRange> ranges,
-                        AccessStorage(session, [=] {
-                          return ListRanges(files, partition_count, expiry_timestamp, loop);
-                        }));
+    TL_ASSIGN_OR_RETURN(
+        const std::vector<archive::TimestampRange> ranges,
+        AccessStorage(session, [=] { return ListRanges(files, partition_count, loop); }));
     const auto format = [&](uint64_t timestamp) {
       return Value::String(ddl::FormatTimestamp(std::max(timestamp, settings.start_wall_time()),
                                                 session.settings().time_zone));

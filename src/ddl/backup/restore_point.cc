@@ -181,7 +181,7 @@ StatusOr<std::vector<TaskReport>> LocateRestorePoint(const std::optional<std::st
   Status end_status = MakeError(errors::kInvalidArgument, "Log archive '{}' {} {}, in partition {}",
                                 archive_name, end.is_gap ? "has a gap after" : "ends at",
                                 FormatTimestamp(end.wall_time, time_zone), end.partition);
-  if (until && moment > std::max(end.timestamp, end.wall_time)) return end_status;
+  if (until && moment > end.timestamp) return end_status;
   if (!until && end.is_gap) result.warnings.push_back(end_status);
   context.set_until_wall_time(until ? moment : end.wall_time);
   // The timestamps usually follow the wall clocks. The first pass over the log shows if they did.
@@ -196,9 +196,6 @@ StatusOr<std::vector<TaskReport>> LocateRestorePoint(const std::optional<std::st
   TL_ASSIGN_OR_RETURN(std::vector<TaskReport> reports, verify_log());
   if (!until) return reports;
   TL_ASSIGN_OR_RETURN(uint64_t timestamp, FindTimestamp(job, files, context, reports));
-  // A close record's wall time is read just after its timestamp.
-  if (timestamp == moment && end.wall_time >= moment)
-    timestamp = std::min(timestamp, end.timestamp);
   if (timestamp > end.timestamp) return end_status;
   timestamp = std::max(timestamp, position.end_timestamp());
   const bool starts_too_late = timestamp < context.until_timestamp();

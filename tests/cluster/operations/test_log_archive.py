@@ -6,7 +6,14 @@ import signal
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.cluster.harness import HOST, Marketplace, create_large_table, query, wait_until
+from tests.cluster.harness import (
+    HOST,
+    Marketplace,
+    create_large_table,
+    query,
+    wait_until,
+    write_with_retries,
+)
 from tests.cluster.operations.test_backup import get_error
 from tests.cluster.s3_server import ACCESS_KEY, BUCKET, SECRET_KEY
 from tests.cluster.schema.test_schema_changes import LOAD_OPTIONS
@@ -180,3 +187,25 @@ def test_restore_across_many_schema_changes_stays_within_the_memory_limit(start_
             query(connection, "RESTORE DATABASE copy FROM 'base' UNTIL LATEST")
         assert query(connection, "SELECT id FROM copy.t") == [(7,)]
     assert peaks["aggregator-0"] <= 1, peaks
+
+
+def test_listing_an_archive_with_large_rows_needs_little_memory(
+    start_cluster, monkeypatch, tmp_path
+):
+    monkeypatch.setenv("TWINLEAF_BACKUP_DIR", str(tmp_path))
+    cluster = start_cluster(aggregators=2, threads=2, leaves=2, partitions=4, memory_limit="512MiB")
+    with cluster.connect(0) as writer, cluster.connect(1) as connection:
+        query(writer, "CREATE DATABASE shop")
+        query(writer, "CREATE TABLE shop.t (id INT PRIMARY KEY, body LONGBLOB)")
+        query(writer, "SET GLOBAL log_archive = 'log'")
+        for row_id in range(8):
+            write_with_retries(
+                writer, f"INSERT INTO shop.t VALUES ({row_id}, REPEAT('x', 12000000))"
+            )
+        [(time,)] = query(writer, "SELECT CAST(NOW(6) AS CHAR)")
+        wait_until(lambda: query(writer, "SHOW LOG ARCHIVE")[-1][2] > time, "the archived rows")
+        with measure_peak_memory(cluster) as idle_peaks:
+            query(connection, "SELECT 1")
+        with measure_peak_memory(cluster) as peaks:
+            query(connection, "SHOW LOG ARCHIVE")
+    assert peaks["aggregator-1"] - idle_peaks["aggregator-1"] < 6 / 512, (peaks, idle_peaks)

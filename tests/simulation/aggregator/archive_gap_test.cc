@@ -143,6 +143,18 @@ TEST_F(ArchiveGapTest, LostFirstObjectOfAStreamIsNotTakenForAnExpiredOne) {
   ExpectNoGap();
 }
 
+TEST_F(ArchiveGapTest, ExpiredObjectIsNotTakenForALostOneAfterTheExpiryPeriodGrows) {
+  StartPair();
+  const std::string path = ListArchiveFiles("/log/log-").front();
+  Execute("SET GLOBAL log_archive_expire_seconds = 8");
+  cluster_->RunFor(40s);
+  ASSERT_THAT(ListArchiveFiles(path), IsEmpty());
+  Execute("SET GLOBAL log_archive_expire_seconds = 3600");
+  cluster_->RunFor(35s);
+  EXPECT_EQ(CountArchivedRanges(), 1);
+  EXPECT_THAT(ListArchiveFiles("/lost-"), IsEmpty());
+}
+
 TEST_F(ArchiveGapTest, LostObjectIsAGapAndRenewsTheBaseCopy) {
   StartPair(/*log_retention_size=*/0);
   const std::string path = InsertRowsAndGetObject();

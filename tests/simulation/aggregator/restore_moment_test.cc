@@ -3,6 +3,7 @@
 #include <iterator>
 #include <random>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -45,6 +46,26 @@ class RestoreMomentTest : public LogArchiveFixture {
     cluster_->RunFor(2s);
   }
 
+  // Starts the cluster clock if `min_pin_rate` is zero.
+  void ReadSnapshot() {
+    Execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    Execute("BEGIN");
+    Query("SELECT * FROM t");
+    Execute("COMMIT");
+    cluster_->RunFor(2s);
+  }
+
+  // Returns the column `End` of the first row of SHOW LOG ARCHIVE.
+  std::string ReadArchiveEnd() {
+    Query("SHOW LOG ARCHIVE");
+    return client_->rows().value().at(0).at(2).value();
+  }
+
+  bool IsRecent(std::string_view time) {
+    return Query(fmt::format("SELECT '{}' BETWEEN NOW(6) - INTERVAL 2 SECOND AND NOW(6)", time)) ==
+           "1";
+  }
+
   int64_t start_time_ = 0;
 };
 
@@ -60,10 +81,8 @@ TEST_F(RestoreMomentTest, ClockOfThePrimaryJumpsBeforeTheBackup) {
   StepClockBriefly(cluster_->GetPrimary(0), 1h);
   BackUp();
   EXPECT_EQ(RestoreCopy(InsertAroundMoment()), "OK 1");
-  Query("SHOW LOG ARCHIVE");
-  const std::string end = client_->rows().value().at(0).at(2).value();
-  EXPECT_EQ(Query(fmt::format("SELECT '{}' BETWEEN NOW(6) - INTERVAL 2 SECOND AND NOW(6)", end)),
-            "1");
+  const std::string end = ReadArchiveEnd();
+  EXPECT_TRUE(IsRecent(end)) << end;
   EXPECT_EQ(Query(fmt::format("RESTORE DATABASE last FROM 's3://bucket/base' UNTIL '{}'", end)),
             "OK 2");
   EXPECT_THAT(RestoreCopy(GetTrueTime() + 60'000'000), HasSubstr("ends at"));
@@ -108,18 +127,54 @@ TEST_F(RestoreMomentTest, AllClocksStepAheadOfTheClusterClock) {
   options.clock_server.min_pin_rate = 0;
   StartPair(options);
   BackUp();
-  const auto read_snapshot = [this] {
-    Execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-    Execute("BEGIN");
-    Query("SELECT * FROM t");
-    Execute("COMMIT");
-    cluster_->RunFor(2s);
-  };
-  read_snapshot();
+  ReadSnapshot();
   for (SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(800ms);
   start_time_ += 800'000;
-  read_snapshot();
+  ReadSnapshot();
   EXPECT_EQ(RestoreCopy(InsertAroundMoment()), "OK 1");
+}
+
+TEST_F(RestoreMomentTest, ListedEndIsRestorableWhileTheClusterClockRuns) {
+  simulation::ClusterOptions options{.leaf_count = 4, .partition_count = 4};
+  options.clock_server.min_pin_rate = 0;
+  StartPair(options);
+  BackUp();
+  for (int i = 0; i < 8; ++i) {
+    Execute(fmt::format("INSERT INTO t VALUES ({})", i));
+    ReadSnapshot();
+    cluster_->RunFor(i * 70ms);
+    // The leaves store no objects without the owner mark, so the archive ends.
+    ASSERT_EQ(bucket_->RenameFile("bucket/log/archive", "bucket/mark"), OkStatus());
+    cluster_->RunFor(2s);
+    EXPECT_EQ(Query(fmt::format("RESTORE DATABASE copy{} FROM 's3://bucket/base' UNTIL '{}'", i,
+                                ReadArchiveEnd())),
+              fmt::format("OK {}", i + 1));
+    ASSERT_EQ(bucket_->RenameFile("bucket/mark", "bucket/log/archive"), OkStatus());
+  }
+}
+
+TEST_F(RestoreMomentTest, ClockOfOneLeafIsWrongInAClusterWithTwoFailureDomains) {
+  StartPair({.leaf_count = 6, .partition_count = 6});
+  int index = 0;
+  for (SimulatedNode& node : cluster_->nodes()) {
+    node.Kill();
+    node.options().agent.failure_domain = fmt::format("zone-{}", index++ % 2);
+    cluster_->StartNode(node);
+    ASSERT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+  }
+  cluster_->RunFor(10s);
+  client_ = Connect(0);
+  for (const int leaf_index : {0, 1}) {
+    simulated_io::Host& host = cluster_->GetLeaf(leaf_index).host();
+    host.ShiftWallClock(-1h);
+    cluster_->RunFor(3s);
+    for (int i = 0; i < 10; ++i) {
+      const std::string end = ReadArchiveEnd();
+      EXPECT_TRUE(IsRecent(end)) << end;
+      cluster_->RunFor(300ms);
+    }
+    host.ShiftWallClock(1h);
+  }
 }
 
 // The parameter is the seed.
