@@ -1,6 +1,7 @@
 #include "execution/table_lock.h"
 
 #include <algorithm>
+#include <chrono>
 #include <string>
 #include <utility>
 #include <vector>
@@ -176,11 +177,21 @@ ExclusiveTableLock::ExclusiveTableLock(access::DataClient& client, const catalog
   session_->BeginTransaction(access::Isolation::kReadCommitted);
 }
 
-StatusOr<ExclusiveTableLock> ExclusiveTableLock::Acquire(access::DataClient& client,
-                                                         const catalog::TableLock& lock,
-                                                         Duration timeout) {
+StatusOr<ExclusiveTableLock> ExclusiveTableLock::Acquire(
+    access::DataClient& client, const catalog::TableLock& lock, Duration timeout,
+    io::EventLoop* loop, absl::FunctionRef<Status()> check_cancellation) {
+  constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(200);
   ExclusiveTableLock result(client, lock);
-  TL_RETURN_IF_ERROR(result.CallAllPartitions({}, timeout));
+  Status cancellation;
+  io::Timer timer(loop);
+  timer.StartPeriodic(kCancellationCheckInterval, [&] {
+    cancellation.Update(check_cancellation());
+    if (!cancellation.ok()) result.session_->Interrupt();
+  });
+  const Status status = result.CallAllPartitions({}, timeout);
+  timer.Cancel();
+  TL_RETURN_IF_ERROR(cancellation);
+  TL_RETURN_IF_ERROR(status);
   // With early lock release, the last commits are not visible yet. Any fence waits for them.
   TL_RETURN_IF_ERROR(client.RaiseTableBarrier({lock.table_id, 0}, {}));
   return result;

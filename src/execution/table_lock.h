@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_EXECUTION_TABLE_LOCK_H_
 #define TWINLEAF_EXECUTION_TABLE_LOCK_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <span>
@@ -9,6 +11,7 @@
 #include "access/data_session.h"
 #include "base/errors.h"
 #include "catalog/table_lock.h"
+#include "io/event_loop.h"
 
 // The table lock of a schema job (catalog::TableLock) is one key in every partition. A transaction
 // shares it in any one partition before it first locks or writes rows of the table, and the job
@@ -40,9 +43,12 @@ class ExclusiveTableLock {
  public:
   // Fails with errors::kLockWaitTimeout if a transaction keeps its shared lock for `timeout`, and
   // with RetryReason::kDeadlock to end a deadlock. After a success, reads see every write that
-  // was made under a shared lock.
+  // was made under a shared lock. A timer of `loop` calls `check_cancellation`, whose error
+  // withdraws the request.
   static StatusOr<ExclusiveTableLock> Acquire(access::DataClient& client,
-                                              const catalog::TableLock& lock, Duration timeout);
+                                              const catalog::TableLock& lock, Duration timeout,
+                                              io::EventLoop* loop,
+                                              absl::FunctionRef<Status()> check_cancellation);
 
   // Stores `outcome` in all partitions, unless the load has one, and releases the lock. Succeeds
   // only if the lock has been held since Acquire().

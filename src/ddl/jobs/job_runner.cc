@@ -321,8 +321,9 @@ StatusOr<execution::ExclusiveTableLock> JobRunner::LockTables(
     TL_RETURN_IF_ERROR(CheckTask(job));
     if (is_drain || timeout == kMaxTableLockTimeout)
       longest_wait = std::max(longest_wait, clock.GetMonotonicTime() - start_time);
-    auto lock = execution::ExclusiveTableLock::Acquire(client, *tables[0]->lock,
-                                                       std::max(timeout, 2 * longest_wait));
+    auto lock = execution::ExclusiveTableLock::Acquire(
+        client, *tables[0]->lock, std::max(timeout, 2 * longest_wait), resources_.environment.loop,
+        [&] { return CheckTask(job); });
     if (lock.ok()) {
       // A transaction that has lost its shared lock in a failover stays open in other partitions.
       // The next fence would wait for it, while it may wait for a statement that the fence delays.

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -276,6 +277,35 @@ TEST_F(CutoverTest, OverlappingWritersDelayATruncationByAFewOfTheirDurations) {
     cluster_->RunFor(2 * duration);
     ASSERT_EQ(fibers.size(), 0);
   }
+}
+
+TEST_F(CutoverTest, ACancelledTruncationDelaysNoWriter) {
+  // The job's fence waits for the first writer, its measurement for the second, and its lock for
+  // the third.
+  const std::array writers = {Connect(1), Connect(1), Connect(1)};
+  for (size_t index = 0; index < writers.size(); ++index) {
+    ASSERT_EQ(writers[index]->Query("BEGIN"), "OK");
+    ASSERT_THAT(writers[index]->Query(fmt::format("REPLACE INTO events (id) VALUES ({})", index)),
+                StartsWith("OK"));
+    if (index == 0) {
+      StartQuery(*administrator_, "TRUNCATE events");
+    } else {
+      ASSERT_EQ(writers[index - 1]->Query("COMMIT"), "OK");
+    }
+    cluster_->RunFor(index == 1 ? 60s : 1s);
+  }
+  const std::unique_ptr<TestClient> queued_writer = Connect(1);
+  StartQuery(*queued_writer, "REPLACE INTO events (id) VALUES (3)");
+  cluster_->RunFor(1s);
+  ASSERT_EQ(Query("SELECT COUNT(*) FROM events WHERE id = 3"), "0");
+  const io::Clock& clock = *cluster_->client_environment().clock;
+  const MonotonicTime start_time = clock.GetMonotonicTime();
+  Execute("CANCEL SCHEMA JOB " +
+          Query("SELECT job_id FROM information_schema.schema_jobs WHERE state = 'running'"));
+  EXPECT_THAT(queued_writer->ReadAnswer(), StartsWith("OK"));
+  EXPECT_LT(clock.GetMonotonicTime() - start_time, 2s);
+  EXPECT_EQ(writers.back()->Query("COMMIT"), "OK");
+  EXPECT_THAT(administrator_->ReadAnswer(), StartsWith("ERROR 1317"));
 }
 
 TEST_F(CutoverTest, AFullCatalogStillAcceptsADrop) {
