@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <optional>
 #include <string>
@@ -26,6 +27,8 @@ constexpr Duration kHoldLifetime = 6h;
 // then be incomplete although each has rows.
 constexpr Duration kLongLoadDuration = 2min;
 constexpr Duration kRenewalInterval = 1h;
+// It exceeds the period in which the scheduler records a continuing pause.
+constexpr Duration kMinInterruptionDuration = 5s;
 
 // The wall times at which the master has recorded a pause.
 struct Hold {
@@ -75,14 +78,28 @@ ExpirationHolds::ExpirationHolds(const Resources& resources, CatalogStore& store
 void ExpirationHolds::RecordPause(const catalog::Table& table) {
   const std::optional<WallTime> now = resources_.control_client->GetConfirmedWallTime();
   const std::optional<Hold> hold = FindHold(*resources_.control_client->GetMap(), table.id);
-  if (!now || (hold && *now - hold->last_time <
-                           (hold->IsLongLoad() ? kRenewalInterval : kLongLoadDuration))) {
-    return;
+  if (!now) return;
+  if (hold) {
+    Interruptions& interruptions = interruptions_[MakeKey(table.id)];
+    if (interruptions.hold_start_time != hold->first_time) interruptions = {hold->first_time, *now};
+    const Duration duration = *now - std::exchange(interruptions.last_pause_time, *now);
+    if (duration >= kMinInterruptionDuration) interruptions.total_duration += duration;
+    if (*now - hold->last_time < (hold->IsLongLoad() ? kRenewalInterval : kLongLoadDuration))
+      return;
   }
   QueueChange(MakeKey(table.id), EncodeHold({hold ? hold->first_time : *now, *now}));
 }
 
+void ExpirationHolds::RecordPass(TableId id, WallTime start_time) {
+  if (!pending_changes_.contains(MakeKey(id)) &&
+      !FindHold(*resources_.control_client->GetMap(), id)) {
+    pass_times_[id] = start_time;
+  }
+}
+
 void ExpirationHolds::DeleteObsoleteHolds(const catalog::Catalog& catalog) {
+  std::erase_if(pass_times_,
+                [&](const auto& entry) { return catalog.FindTable(entry.first) == nullptr; });
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   for (const auto& [key, value] : map->state().catalog().entries()) {
     TableId id = 0;
@@ -105,6 +122,12 @@ StatusOr<bool> ExpirationHolds::CheckHold(const catalog::TablePointer& table,
   }
   access::DataClient& client = *resources_.data_client;
   bool has_ended = *now - hold->last_time >= kHoldLifetime;
+  // Recurring loads renew the hold, which would otherwise never end.
+  if (const auto entry = interruptions_.find(MakeKey(table->id));
+      entry != interruptions_.end() && entry->second.hold_start_time == hold->first_time) {
+    has_ended |=
+        entry->second.total_duration + (*now - entry->second.last_pause_time) >= kHoldLifetime;
+  }
   if (!has_ended && !hold->IsLongLoad()) {
     TL_ASSIGN_OR_RETURN(has_ended, HasLoadedChildren(*table, catalog, client));
   }
@@ -112,11 +135,16 @@ StatusOr<bool> ExpirationHolds::CheckHold(const catalog::TablePointer& table,
     QueueChange(MakeKey(table->id), std::nullopt);
     return false;
   }
-  // The source has kept such a row, probably for a child. An application inserts none.
-  return HasExpiredRow(client, *table, hold->first_time);
+  // The source has kept such a row, probably for a child. An application inserts none, but its rows
+  // also expire between the last pass and the pause.
+  WallTime cutoff_time = hold->first_time;
+  if (const auto entry = pass_times_.find(table->id); entry != pass_times_.end())
+    cutoff_time = std::min(cutoff_time, entry->second);
+  return HasExpiredRow(client, *table, cutoff_time);
 }
 
 void ExpirationHolds::QueueChange(const std::string& key, std::optional<std::string> value) {
+  if (!value) interruptions_.erase(key);
   pending_changes_[key] = std::move(value);
   if (fibers_.size() == 0) fibers_.Start([this] { SubmitChanges(); });
 }

@@ -23,6 +23,8 @@ class ExpirationHolds {
 
   // Records the pause of `table` in the background, unless its hold is recent.
   void RecordPause(const catalog::Table& table);
+  // Records that a pass over the table `id`, which began at `start_time`, has ended without errors.
+  void RecordPass(TableId id, WallTime start_time);
   // Deletes, in the background, the holds of tables that `catalog` lacks or has without a TTL.
   void DeleteObsoleteHolds(const catalog::Catalog& catalog);
 
@@ -31,6 +33,13 @@ class ExpirationHolds {
   StatusOr<bool> CheckHold(const catalog::TablePointer& table, const catalog::Catalog& catalog);
 
  private:
+  // The periods without a pause that this master has seen since a hold began.
+  struct Interruptions {
+    WallTime hold_start_time;
+    WallTime last_pause_time;
+    Duration total_duration{};  // Of those before `last_pause_time`.
+  };
+
   // Without a `value`, it deletes the entry `key`.
   void QueueChange(const std::string& key, std::optional<std::string> value);
   void SubmitChanges();
@@ -38,6 +47,8 @@ class ExpirationHolds {
   const Resources& resources_;
   CatalogStore& store_;
   std::map<std::string, std::optional<std::string>> pending_changes_;
+  std::map<std::string, Interruptions> interruptions_;  // By the key of the hold.
+  std::map<TableId, WallTime> pass_times_;  // The start of the last pass that met no hold.
   io::FiberGroup fibers_;
 };
 

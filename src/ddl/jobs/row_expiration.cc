@@ -260,6 +260,7 @@ void ExpirationScheduler::RunPass(TableId id) {
         now + std::clamp(kIdleFactor * (now - start_time), kMinPassInterval, kMaxHeldInterval);
     return;
   }
+  const std::optional<WallTime> start_wall_time = resources_.control_client->GetConfirmedWallTime();
   Duration scan_time{};  // The sum over all cursors.
   const auto run_slice = [&](Cursor& cursor) {
     const MonotonicTime slice_time = clock.GetMonotonicTime();
@@ -291,6 +292,8 @@ void ExpirationScheduler::RunPass(TableId id) {
   if (!status.ok()) {
     spdlog::warn("The TTL of table {} has skipped rows after error {}", id,
                  GetErrorCode(status).number);
+  } else if (start_wall_time) {
+    holds_.RecordPass(id, *start_wall_time);
   }
   if (deleted_count != 0) {
     spdlog::info("The TTL of table {} has deleted {} rows in {} ms", id, deleted_count,

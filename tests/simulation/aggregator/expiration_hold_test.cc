@@ -83,6 +83,42 @@ TEST_F(ExpirationHoldTest, ALongLoadKeepsParentsForHoursAlthoughEachChildHasRows
   EXPECT_EQ(CountCartsAfter(15s), "1");
 }
 
+TEST_F(ExpirationHoldTest, RecurringLoadsDoNotStopTheExpiration) {
+  Execute(kCreateCarts);
+  Execute(kCreateOrders);
+  LoadFile(0, {kInsertOldCarts});
+  const auto run_load_after = [&](Duration interruption) {
+    cluster_->RunFor(kResumptionTime);
+    for (SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(interruption);
+    cluster_->RunFor(5s);
+    LoadFile(0, {"INSERT INTO orders VALUES (1)"});
+  };
+  run_load_after(2h);
+  run_load_after(2h);
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
+  run_load_after(3h);
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "1");
+}
+
+TEST_F(ExpirationHoldTest, RowsThatExpiredSinceTheLastPassCauseNoHold) {
+  Execute(kCreateCarts);
+  Execute(kCreateOrders);
+  // One row expires in each second.
+  for (int id = 1; id <= 20; ++id) {
+    Execute(fmt::format(
+        "INSERT INTO carts VALUES ({0}, NOW() - INTERVAL 1 DAY + INTERVAL {0} SECOND)", id));
+  }
+  cluster_->RunFor(8s);
+  const auto has_expired_row = [&] {
+    return Query("SELECT COUNT(*) FROM carts WHERE time < NOW() - INTERVAL 1 DAY") != "0";
+  };
+  for (int attempt = 0; attempt < 10 && !has_expired_row(); ++attempt) cluster_->RunFor(500ms);
+  ASSERT_TRUE(has_expired_row());
+  LoadFile(0, {"INSERT INTO carts VALUES (0, NOW())"});
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "1");
+  EXPECT_TRUE(HasHold());
+}
+
 // An expected failure: journal/bugs/open/expiration-during-interrupted-load.md.
 TEST_F(ExpirationHoldTest, AShortLoadThatIsInterruptedWithinAChildKeepsParents) {
   LoadFile(0, {kCreateCarts, kCreateOrders, kInsertOldCarts, "INSERT INTO orders VALUES (1)"});
