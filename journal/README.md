@@ -535,6 +535,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Lowering AUTO_INCREMENT blocked all writes to the table](bugs/fixed/schema/auto-increment-reset-blocks-writes.md)
 - [VARCHAR(n) BINARY ignored the character set of its table](bugs/fixed/schema/binary-attribute.md)
 - [Binary and expression defaults were described wrongly](bugs/fixed/schema/binary-default-text.md)
+- [A cancelled TRUNCATE kept its writers waiting](bugs/fixed/schema/cancelled-job-delays-writers.md)
 - [A cancelled load left an aggregator with a stale materialized view](bugs/fixed/schema/cancelled-load-stale-view.md)
 - [A cascade skipped the hidden columns of a schema change](bugs/fixed/schema/cascade-during-conversion.md)
 - [Schema changes ignored LOCK TABLES on the tables that they do not name](bugs/fixed/schema/change-ignores-table-lock.md)
@@ -543,6 +544,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A dump included the table that CREATE TABLE ... SELECT fills](bugs/fixed/schema/dump-includes-unfinished-table.md)
 - [Row expiration resumed before a dump was loaded](bugs/fixed/schema/expiration-after-paused-load.md)
 - [Rows expired while a dump was loaded](bugs/fixed/schema/expiration-during-dump-load.md)
+- [Inserts without foreign key checks stopped row expiration for hours, or for good](bugs/fixed/schema/expiration-hold-stops-live-table.md)
 - [Row expiration ignored `read_only`](bugs/fixed/schema/expiration-ignores-read-only.md)
 - [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)
 - [A cascade that always timed out stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-slow-cascade.md)
