@@ -72,10 +72,14 @@ Status Session::RollbackToSavepoint(uint64_t savepoint) {
 PartitionId Session::ChooseAvailablePartition() {
   if (state_.transaction != nullptr && state_.transaction->has_branches())
     return ChooseReferenceCopy(state_.transaction->GetAnchor());
+  has_chosen_partition_ = true;
+  return FindAvailablePartition();
+}
+
+PartitionId Session::FindAvailablePartition() {
   const uint32_t count = std::max(router_->partition_count(), 1U);
   const PartitionId first = (*router_->environment().random)() % count;
   PartitionId fallback = first;
-  has_chosen_partition_ = true;
   for (PartitionId i = 0; i < router_->partition_count(); ++i) {
     const PartitionId partition = (first + i) % count;
     if (router_->IsAvailable(partition) && !state_.IsClosed(partition) &&
@@ -88,7 +92,14 @@ PartitionId Session::ChooseAvailablePartition() {
 }
 
 PartitionId Session::ChooseReferenceCopy(PartitionId preferred) {
-  if (!reference_copy_) reference_copy_ = preferred;
+  if (reference_copy_) return *reference_copy_;
+  if (preferred >= router_->partition_count() || router_->IsAvailable(preferred)) {
+    reference_copy_ = preferred;
+  } else if (state_.transaction != nullptr && state_.transaction->has_branches()) {
+    reference_copy_ = state_.transaction->GetAnchor();
+  } else {
+    reference_copy_ = FindAvailablePartition();
+  }
   return *reference_copy_;
 }
 

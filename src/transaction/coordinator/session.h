@@ -93,6 +93,8 @@ class Session final : public access::DataSession {
   // Sets the fields of `call` that do not depend on its targets or its type.
   void FillWriteCall(Timestamp transaction, bool may_hold_locks, WriteCall& call) const;
   Status WaitForWrites(RequestBatch& batch);
+  // Returns a random partition, which is available if any is.
+  PartitionId FindAvailablePartition();
 
   Router* router_;
   const MoveRecordPlacer* move_record_placer_;

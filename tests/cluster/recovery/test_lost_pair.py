@@ -44,13 +44,12 @@ def test_child_is_deleted_without_its_parent(connection_and_child_id):
     assert_known_bug_fixed(number == 0, f"the DELETE gets error {number}")
 
 
-@known_bug("journal/bugs/open/reference-lock-needs-first-partition.md")
 def test_shared_lock_of_a_reference_table_uses_a_healthy_copy(connection_and_child_id):
-    connection, _ = connection_and_child_id
+    connection, child_id = connection_and_child_id
     query(connection, "BEGIN")
-    number = get_error_number(connection, "SELECT rate FROM rates FOR SHARE")
-    query(connection, "ROLLBACK")
-    assert_known_bug_fixed(number == 0, f"the read gets error {number}")
+    assert query(connection, "SELECT rate FROM rates FOR SHARE") == [(7,)]
+    query(connection, make_update(child_id))
+    query(connection, "COMMIT")
 
 
 def test_cluster_is_not_said_to_survive_every_loss(connection_and_child_id):
