@@ -123,6 +123,7 @@ PageTree::Frame& PageTree::FindParent(const Frame& child) const {
 template <typename Reader>
 PageTree::Lookup PageTree::ReadPage(std::string_view key, ScanDirection direction, Version version,
                                     bool is_long_scan, Reader read) const {
+  if (has_obsolete_pages_.load(std::memory_order_acquire)) return Lookup::kChanged;
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
     ABSL_ANNOTATE_IGNORE_READS_BEGIN();
     Frame& frame = FindFrame(key, 0, direction);
@@ -295,17 +296,22 @@ void PageTree::DeleteRow(Frame& frame, std::string_view key, Version version) {
 }
 
 template <typename Visitor>
-void PageTree::VisitPages(const KeyRange& range, Visitor visit) {
+KeyRange PageTree::VisitPages(const KeyRange& range, size_t* page_budget, Visitor visit) {
   for (std::string position = range.begin; position < range.end;) {
     Frame& frame = FindFrame(position);
     const bool has_rows = frame.page.level() == 0;
+    if (has_rows && page_budget != nullptr) {
+      if (*page_budget == 0) return {position.substr(0, Page::kMaxKeySize), range.end};
+      --*page_budget;
+    }
     position = has_rows ? frame.page.end() : FindGapEnd(frame.page, position);
     if (has_rows) visit(frame);
   }
+  return {};
 }
 
-void PageTree::DeleteRange(const KeyRange& range, Version version) {
-  VisitPages(range, [&](Frame& frame) {
+KeyRange PageTree::DeleteRange(const KeyRange& range, Version version, size_t* page_budget) {
+  return VisitPages(range, page_budget, [&](Frame& frame) {
     if (range.begin <= frame.page.begin() && frame.page.end() <= range.end) {
       Remove(frame);
       return;
@@ -316,8 +322,8 @@ void PageTree::DeleteRange(const KeyRange& range, Version version) {
   });
 }
 
-void PageTree::Evict(const KeyRange& range) {
-  VisitPages(range, [&](Frame& frame) {
+KeyRange PageTree::Evict(const KeyRange& range, size_t* page_budget) {
+  return VisitPages(range, page_budget, [&](Frame& frame) {
     {
       const WriteGuard guard(frame);
       row_page::ForgetRange(frame.page, range.begin, range.end);

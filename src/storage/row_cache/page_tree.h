@@ -79,9 +79,17 @@ class PageTree {
 
   // These change the pages that they concern, if any. No `value` means a deletion.
   void Update(std::string_view key, std::optional<std::string_view> value, Version version);
-  void DeleteRange(const KeyRange& range, Version version);
+
+  // These two change at most `*page_budget` pages, if it is given, and subtract those from it. They
+  // return the part of `range` that is left, in which `begin` is below `end` only if there is one.
+  KeyRange DeleteRange(const KeyRange& range, Version version, size_t* page_budget = nullptr);
   // Makes `range` uncached.
-  void Evict(const KeyRange& range);
+  KeyRange Evict(const KeyRange& range, size_t* page_budget = nullptr);
+
+  // While some pages have obsolete rows, every read returns kChanged.
+  void SetHasObsoletePages(bool has_obsolete_pages) {
+    has_obsolete_pages_.store(has_obsolete_pages, std::memory_order_release);
+  }
 
  private:
   struct Frame;
@@ -96,8 +104,9 @@ class PageTree {
   Lookup ReadPage(std::string_view key, ScanDirection direction, Version version, bool is_long_scan,
                   Reader read) const;
   // Calls `visit(frame)`, which may remove it, for each page of rows that overlaps `range`.
+  // See Evict() for `page_budget` and the result.
   template <typename Visitor>
-  void VisitPages(const KeyRange& range, Visitor visit);
+  KeyRange VisitPages(const KeyRange& range, size_t* page_budget, Visitor visit);
 
   void FillRange(std::string_view begin, std::string_view end, std::span<const Entry> rows,
                  Version version);
@@ -121,6 +130,7 @@ class PageTree {
   const size_t frame_count_;
   MemoryRegion memory_;
   Frame* const frames_;  // The first is the root.
+  std::atomic<bool> has_obsolete_pages_ = false;
   size_t touched_frame_count_ = 0;
   std::vector<uint32_t> free_frame_ids_;
   std::atomic<size_t> free_frame_count_;

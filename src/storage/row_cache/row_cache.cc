@@ -23,6 +23,8 @@ constexpr size_t kMaxRepairStepCount = 65536;
 constexpr size_t kStepsPerEngineRead = 32;
 // The memory of a recent write, beside its key.
 constexpr size_t kRecentWriteOverhead = 64;
+// Evicting this many pages takes a few milliseconds.
+constexpr size_t kMaxEvictedPageCount = 4096;
 
 }  // namespace
 
@@ -78,7 +80,8 @@ RowCache::RowCache(std::unique_ptr<RowSource> source,
       write_mutations_(std::move(write_mutations)),
       environment_(environment),
       pages_(capacity, environment.workers),
-      scan_admission_time_(MonotonicTime::min()) {}
+      scan_admission_time_(MonotonicTime::min()),
+      page_budget_(kMaxEvictedPageCount) {}
 
 std::shared_ptr<RowReader> RowCache::CreateSnapshot() {
   return std::make_shared<Snapshot>(this, write_mutations_());
@@ -87,8 +90,8 @@ std::shared_ptr<RowReader> RowCache::CreateSnapshot() {
 void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
                               std::string_view encoded_key) {
   if (mutation.kind >= Mutation::Kind::kDeleteRange) {
-    pages_.DeleteRange({std::string(encoded_key), EncodeStoreRangeEnd(partition, mutation.value)},
-                       version_);
+    const KeyRange range{std::string(encoded_key), EncodeStoreRangeEnd(partition, mutation.value)};
+    DeferEviction(pages_.DeleteRange(range, version_, &page_budget_));
     ForgetRecentWrites();
     return;
   }
@@ -99,8 +102,32 @@ void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
 }
 
 void RowCache::InvalidatePartition(PartitionId partition) {
-  pages_.Evict(GetPartitionKeyRange(partition));
+  DeferEviction(pages_.Evict(GetPartitionKeyRange(partition), &page_budget_));
   ForgetRecentWrites();
+}
+
+void RowCache::DeferEviction(KeyRange range) {
+  if (range.begin >= range.end) return;
+  deferred_evictions_.push_back(std::move(range));
+  if (deferred_evictions_.size() > 1) return;
+  pages_.SetHasObsoletePages(true);
+  ScheduleEvictions();
+}
+
+void RowCache::ScheduleEvictions() {
+  environment_.loop->Post([reference = self_] {
+    if (RowCache* cache = *reference) cache->ContinueEvictions();
+  });
+}
+
+void RowCache::ContinueEvictions() {
+  page_budget_ = kMaxEvictedPageCount;
+  for (; !deferred_evictions_.empty(); deferred_evictions_.pop_back()) {
+    KeyRange& range = deferred_evictions_.back();
+    range = pages_.Evict(range, &page_budget_);
+    if (range.begin < range.end) return ScheduleEvictions();
+  }
+  pages_.SetHasObsoletePages(false);
 }
 
 StatusOr<const RowSource*> RowCache::GetSource() {
@@ -125,7 +152,7 @@ void RowCache::OfferFill(const PageFill& fill) {
 }
 
 void RowCache::InstallSnapshotFill(const PageFill& fill, PageTree::Version snapshot_version) {
-  if (snapshot_version < min_fill_version_) return;
+  if (snapshot_version < min_fill_version_ || !deferred_evictions_.empty()) return;
   std::vector<std::string_view> changed_keys;
   for (auto write = recent_writes_.lower_bound(fill.range.begin);
        write != recent_writes_.end() && fill.range.Contains(write->first); ++write) {

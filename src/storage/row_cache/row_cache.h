@@ -10,6 +10,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "io/environment.h"
 #include "storage/row_cache/page_reader.h"
@@ -58,6 +59,11 @@ class RowCache final : public PageReader {
   // Counts `step_count` steps of InstallSnapshotFill(). Returns false if this iteration of the loop
   // has had too many.
   bool TryChargeRepair(size_t step_count);
+  // Evicts `range`, which may be empty, in later iterations of the loop. The tree serves no read
+  // until then.
+  void DeferEviction(KeyRange range);
+  void ScheduleEvictions();
+  void ContinueEvictions();
   void RecordWrite(std::string_view encoded_key);
   void ForgetRecentWrites();
 
@@ -79,6 +85,9 @@ class RowCache final : public PageReader {
   absl::btree_map<std::string, PageTree::Version> recent_writes_;
   size_t recent_write_size_ = 0;  // Also counts the writes that later ones have replaced.
   size_t repair_step_count_ = 0;
+  // The pages that range deletions and evictions may change before the next ContinueEvictions().
+  size_t page_budget_;
+  std::vector<KeyRange> deferred_evictions_;
   PageTree::Version min_fill_version_ = 0;
 };
 

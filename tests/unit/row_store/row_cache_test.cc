@@ -1,4 +1,4 @@
-// The work that the fills of snapshots cause on the event loop.
+// The work that the fills of snapshots and large evictions cause on the event loop.
 
 #include "storage/row_cache/row_cache.h"
 
@@ -86,6 +86,58 @@ TEST_F(RowCacheTest, FillsOfAnOldSnapshotVisitNoWriteToOtherKeys) {
   LookUpRows(cache, "unchanged", 5000);
   EXPECT_EQ(lookup_count, 0);
 }
+
+// The source has no rows, and the cache has 80 MB that it has seen being written.
+class LargeRowCacheTest : public RowCacheTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr int kRowCount = 160'000;
+
+  static std::string MakeKey(int index) { return fmt::format("row{:06}", index); }
+
+  void SetUp() override {
+    ASSERT_EQ(ReadRows(cache, kPartition), Rows());
+    const std::string value(500, 'v');
+    for (int i = 0; i < kRowCount; ++i) {
+      const std::string key = MakeKey(i);
+      cache.HandleMutation(kPartition, {.key = key, .value = value},
+                           EncodeStoreKey(kPartition, key));
+    }
+    ASSERT_FALSE(IsOtherRowCached());
+    ASSERT_TRUE(IsOtherRowCached());
+  }
+
+  bool IsOtherRowCached() {
+    const int previous_count = lookup_count;
+    std::string value;
+    EXPECT_TRUE(cache.Get(kPartition + 1, "other", ReadMode::kBlocking, &value).value());
+    return lookup_count == previous_count;
+  }
+};
+
+TEST_P(LargeRowCacheTest, RemovalTakesSeveralIterationsAndShowsNoObsoleteRow) {
+  if (GetParam()) {
+    cache.InvalidatePartition(kPartition);
+  } else {
+    cache.HandleMutation(kPartition, {Mutation::Kind::kDeleteRange, "row", "rox"},
+                         EncodeStoreKey(kPartition, "row"));
+  }
+  const std::shared_ptr<RowReader> snapshot = cache.CreateSnapshot();
+  int iteration_count = 0;
+  for (bool is_complete = false; !is_complete; ++iteration_count) {
+    ASSERT_LT(iteration_count, 100);
+    is_complete = IsOtherRowCached();
+    for (RowReader* reader : {static_cast<RowReader*>(&cache), snapshot.get()}) {
+      const KeyRange last_rows{MakeKey(kRowCount - 10), MakeKey(kRowCount)};
+      EXPECT_FALSE(reader->Scan(kPartition, last_rows, ScanDirection::kForward, ReadMode::kBlocking)
+                       ->Next());
+    }
+    loop.RunPostedTasks();
+  }
+  EXPECT_GT(iteration_count, 4);
+  EXPECT_EQ(ReadRows(cache, kPartition), Rows());
+}
+
+INSTANTIATE_TEST_SUITE_P(DeletionAndInvalidation, LargeRowCacheTest, testing::Bool());
 
 }  // namespace
 }  // namespace twinleaf::storage
