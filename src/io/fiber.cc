@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/node_memory.h"
+#include "io/fiber_buffers.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
@@ -123,6 +124,12 @@ class Fiber {
   static Fiber& GetCurrent() {
     TL_CHECK(current_fiber != nullptr, "a call that waits was made outside a fiber");
     return *current_fiber;
+  }
+
+  // See FiberBufferSize.
+  const std::shared_ptr<std::atomic<size_t>>& GetBufferTotal() {
+    if (buffer_total_ == nullptr) buffer_total_ = std::make_shared<std::atomic<size_t>>();
+    return buffer_total_;
   }
 
   static void Start(FiberGroup* group, Task task) {
@@ -257,6 +264,7 @@ class Fiber {
   bool is_running_ = false;
   bool is_cancelled_ = false;
   [[no_unique_address]] SanitizerAnnotations annotations_;
+  std::shared_ptr<std::atomic<size_t>> buffer_total_;
 };
 
 FiberGroup::~FiberGroup() {
@@ -328,6 +336,18 @@ void RunOnWorker(WorkerPool& pool, Task task) {
     loop.Post(std::move(wake_up));
   });
   fiber.Suspend();
+}
+
+void FiberBufferSize::GrowTo(size_t size) {
+  // Short scans stay below it, and so need no atomic operation.
+  constexpr size_t kMinCountedSize = 32 << 10;
+  if (size < kMinCountedSize || size <= size_ || current_fiber == nullptr) return;
+  if (total_ == nullptr) total_ = current_fiber->GetBufferTotal();
+  *total_ += size - std::exchange(size_, size);
+}
+
+size_t SumFiberBufferSizes() {
+  return current_fiber == nullptr ? 0 : current_fiber->GetBufferTotal()->load();
 }
 
 size_t GetRemainingStackSize() {

@@ -107,6 +107,8 @@ struct ShardContext {
           ? options.snapshot_budget
           : std::make_shared<SnapshotBudget>(options.leaf_memory_size);
   SnapshotPacer snapshot_pacer;
+  // The partitions whose WitnessReplay may read more of a large commit, and when each last did.
+  std::map<PartitionId, MonotonicTime> large_replay_times;
   CatchUpMonitor catch_up_monitor;
   // A start reads back the partition's large commits. Many in a row would look like a stalled loop.
   MonotonicTime next_start_time = MonotonicTime::min();

@@ -14,6 +14,25 @@ namespace {
 
 // A witness can gain records, from other witnesses or from a primary that still runs.
 constexpr Duration kRefreshPeriod = std::chrono::seconds(1);
+// A replay is large while its metadata values and unapplied records of at least the first size sum
+// up to the second.
+constexpr size_t kMinPartSize = 16 << 10;
+constexpr size_t kMinLargeReplaySize = 256 << 10;
+// A shard runs one large replay for each such share of the leaf's memory limit, and at least one.
+constexpr uint64_t kMemoryPerLargeReplay = uint64_t{1} << 30;
+// A large replay that reads nothing for this long no longer delays the others.
+constexpr Duration kLargeReplayTimeout = std::chrono::seconds(2);
+
+size_t SumPartSizes(const storage::Metadata& metadata, const PartitionLog& log) {
+  size_t size = 0;
+  const auto add_part = [&size](std::string_view part) {
+    if (part.size() >= kMinPartSize) size += part.size();
+  };
+  for (const auto& [key, value] : metadata) add_part(value);
+  for (Lsn lsn = log.committed().lsn + 1; lsn <= log.last().lsn; ++lsn)
+    add_part(log.GetRecord(lsn).batch);
+  return size;
+}
 
 }  // namespace
 
@@ -177,13 +196,19 @@ bool WitnessReplay::ReplayChain(const RecordChain& chain, Lsn last_lsn) {
   Lsn common_lsn = log_->FindCommonLsn(chain.epoch_ends);
   const Lsn committed_lsn = std::min(common_lsn, chain.committed_lsn);
   if (!context_->RequireSuccess(log_->Commit(committed_lsn, context_->observer))) return false;
-  if (common_lsn >= last_lsn) return true;
+  if (common_lsn >= last_lsn) {
+    EndLargeReplay();
+    return true;
+  }
   // Records stay in memory until they are applied, which waits for their sync or for an ingestion.
   if (run_ && log_->committed().lsn < committed_lsn) return false;
   if (const std::optional<RecordRun> run = std::exchange(run_, std::nullopt)) {
     AppendRun(*run, chain, common_lsn + 1, last_lsn);
     common_lsn = log_->FindCommonLsn(chain.epoch_ends);
-    if (common_lsn >= last_lsn) return true;
+    if (common_lsn >= last_lsn) {
+      EndLargeReplay();
+      return true;
+    }
   }
   ReadRun(chain.GetPosition(common_lsn + 1));
   return false;
@@ -202,8 +227,31 @@ void WitnessReplay::AppendRun(const RecordRun& run, const RecordChain& chain, Ls
   }
 }
 
+bool WitnessReplay::AdmitRead() {
+  if (SumPartSizes(context_->store->GetMetadata(log_->id()), *log_) < kMinLargeReplaySize) {
+    EndLargeReplay();
+    return true;
+  }
+  const MonotonicTime now = context_->GetTime();
+  auto& times = context_->large_replay_times;
+  if (!times.contains(log_->id())) {
+    std::erase_if(times,
+                  [&](const auto& entry) { return now - entry.second > kLargeReplayTimeout; });
+    if (times.size() >=
+        std::max<uint64_t>(context_->options.leaf_memory_size / kMemoryPerLargeReplay, 1)) {
+      return false;
+    }
+  }
+  times[log_->id()] = now;
+  return true;
+}
+
+void WitnessReplay::EndLargeReplay() {
+  if (context_->large_replay_times.erase(log_->id()) != 0) context_->schedule_advance();
+}
+
 void WitnessReplay::ReadRun(LogPosition position) {
-  if (read_source_id_ != 0) return;
+  if (read_source_id_ != 0 || !AdmitRead()) return;
   std::vector<NodeId> holder_ids;
   for (const auto& [id, source] : sources_) {
     if (source.summary && source.summary->records.Find(position) != nullptr)

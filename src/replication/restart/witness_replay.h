@@ -80,6 +80,10 @@ class WitnessReplay {
   bool ReplayChain(const RecordChain& chain, Lsn last_lsn);
   void AppendRun(const RecordRun& run, const RecordChain& chain, Lsn first_lsn, Lsn last_lsn);
   void ReadRun(LogPosition position);
+  // The parts of a large commit stay in memory until its last record, so only a few partitions of
+  // a shard replay one at a time. Returns whether this one may read its next run.
+  bool AdmitRead();
+  void EndLargeReplay();
 
   ShardContext* context_;
   PartitionLog* log_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "io/fiber_buffers.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -105,6 +106,7 @@ class TableSource final : public EntrySource {
     TL_ASSIGN_OR_RETURN(const std::string_view contents,
                         table_->GetBlockContents(segment_->offset + offset, block, request_.mode,
                                                  uncompressed_bytes_));
+    buffer_size_.GrowTo(stored_bytes_.capacity() + uncompressed_bytes_.capacity());
     entries_.clear();
     entries_.reserve(kTypicalBlockEntryCount);
     ByteReader reader(contents);
@@ -157,6 +159,7 @@ class TableSource final : public EntrySource {
   size_t buffered_block_count_ = 0;
 
   ByteBuffer uncompressed_bytes_;
+  io::FiberBufferSize buffer_size_;
   std::vector<StoredEntry> entries_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/interruption.h"
+#include "io/fiber_buffers.h"
 #include "io/long_work.h"
 #include "transaction/participant/shard_state.h"
 #include "transaction/timed_wait.h"
@@ -18,6 +19,9 @@ constexpr size_t kStepsPerTimeSlice = 8192;
 constexpr size_t kStepsPerClockRead = 512;
 // The stack, cursors and pinned blocks of a run that waits for its receiver.
 constexpr size_t kStreamOverhead = 96 << 10;
+// The buffers of a stream count as at most this share of the budget, so that a few streams are
+// admitted whatever the size of their rows.
+constexpr size_t kMaxStreamBufferShare = 16;
 // A value that is looked up is also decoded and written to the output. Those two copies account for
 // themselves.
 constexpr size_t kValueCopyCount = 3;
@@ -127,12 +131,25 @@ Status StreamingRun::FlushOutputIfFull() {
     return MakeError(errors::kOutOfMemory,
                      "A leaf has reached its limit of long results that clients have not read");
   }
-  TL_RETURN_IF_ERROR(stream_memory_.Resize(2 * chunk_size_ + kStreamOverhead));
+  TL_RETURN_IF_ERROR(ReserveStreamMemory());
   TL_RETURN_IF_ERROR(GetOutput().size() > kMaxUnsplitChunkSize ? SendOutputInParts()
                                                                : SendChunk(1, GetOutput(), 0));
   GetOutput().reserve(chunk_size_ + chunk_size_ / 8);
   // A chunk can cost much more than its steps say, as in a backup, so it ends the turn.
   return CountRows(kStepsPerTimeSlice);
+}
+
+Status StreamingRun::ReserveStreamMemory() {
+  // A row that exceeds the chunk is also in the batch of its cursor.
+  const size_t buffer_size = io::SumFiberBufferSizes() + 2 * (GetOutput().size() - chunk_size_);
+  const size_t size = 2 * chunk_size_ + kStreamOverhead +
+                      std::min(buffer_size, GetMemoryBudget() / kMaxStreamBufferShare);
+  if (size <= stream_size_ + excess_memory_.size()) return OkStatus();
+  Status status = stream_memory_.Resize(size);
+  if (status.ok()) stream_size_ = size;
+  if (stream_size_ == 0) return status;
+  excess_memory_.ForceResize(size - stream_size_);
+  return OkStatus();
 }
 
 Status StreamingRun::SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size) {

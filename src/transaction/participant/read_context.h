@@ -184,6 +184,8 @@ class StreamingRun final : public ReadContext {
   // Waits until `min_credit` chunks may be sent, and sends `chunk`.
   Status SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size);
   Status SendOutputInParts();
+  // Charges what the run keeps while it waits for its receiver. Only the first call can fail.
+  Status ReserveStreamMemory();
   // Returns nothing if the run keeps its turn.
   std::optional<Duration> ChoosePause();
   Status CheckCancellation() const;
@@ -201,6 +203,8 @@ class StreamingRun final : public ReadContext {
   size_t slice_start_step_count_ = 0;
   size_t paced_step_count_ = 0;
   StreamReservation stream_memory_;
+  size_t stream_size_ = 0;           // Of `stream_memory_`.
+  MemoryReservation excess_memory_;  // The growth for which `stream_memory_` had no room.
   MemoryReservation value_memory_;
 };
 

@@ -173,6 +173,47 @@ TEST_F(WitnessLogTest, RecordsLargerThanTheWindowAreRecovered) {
   ExpectTakeover();
 }
 
+// The parts of a large commit are metadata, which a leaf keeps in memory.
+TEST_F(WitnessLogTest, TakeoverReplaysOneLargeCommitAtATime) {
+  constexpr int kPartCount = 24;
+  options_.partition_count = 4;
+  options_.replication.checkpoint_log_size = 1 << 30;
+  StartSoloLeaf();
+  const auto make_part_key = [](int index) {
+    return std::string("\0part", 5) + std::to_string(index);
+  };
+  const std::string part(512 << 10, 'p');
+  for (PartitionId id = 0; id < options_.partition_count; ++id) {
+    for (const auto kind : {storage::Mutation::Kind::kPut, storage::Mutation::Kind::kDelete}) {
+      for (int index = 0; index < kPartCount; ++index) {
+        std::string batch;
+        storage::AppendMutation({kind, make_part_key(index), part}, &batch);
+        cluster_->GetLeaf(kSoloLeaf)->log->Append(id, batch);
+      }
+    }
+    ASSERT_TRUE(cluster_->WaitForWrites(2s));
+  }
+
+  LoseLeaf(kSoloLeaf);
+  cluster_->StartLeaf(kStaleLeaf);
+  int max_commit_count = 0;  // Of those that have all of their parts in memory.
+  ASSERT_TRUE(cluster_->WaitUntil(
+      [&] {
+        const TestLeaf& leaf = *cluster_->GetLeaf(kStaleLeaf);
+        int commit_count = 0;
+        bool is_serving = true;
+        for (PartitionId id = 0; id < options_.partition_count; ++id) {
+          commit_count += leaf.store->GetMetadata(id).contains(make_part_key(kPartCount - 1));
+          is_serving = is_serving && leaf.IsServing(id);
+        }
+        max_commit_count = std::max(max_commit_count, commit_count);
+        return is_serving;
+      },
+      3s));
+  EXPECT_EQ(max_commit_count, 1);
+  EXPECT_TRUE(cluster_->WaitForWrites(1s));
+}
+
 TEST_F(WitnessLogTest, SoloLeafWithAStaleDiskReplaysWhatItLacks) {
   StartSoloLeaf();
   const TestCluster::DiskImage image = cluster_->CaptureDisk(kSoloLeaf);

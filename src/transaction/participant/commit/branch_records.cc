@@ -182,7 +182,10 @@ Lsn AppendCommitRecord(ShardState& shard, Branch& branch, std::string_view outpu
 
 Lsn AppendPrepareRecord(ShardState& shard, Branch& branch, const Participants& participants) {
   TL_CHECK(branch.commit_dependency == nullptr);
-  branch.participants = participants;
+  branch.participants.anchor = participants.anchor;
+  // A long list in each branch of the anchor's shard would take quadratic memory and log space.
+  if (branch.is_anchor() || participants.partitions.size() <= kMaxSharedParticipantCount)
+    branch.participants.partitions = participants.partitions;
   const Lsn lsn =
       AppendPreparedState(shard, RecordType::kPrepare, branch, shard.clock.CreateTimestamp(), {});
   NoteTableWrites(shard, branch, lsn);
