@@ -62,12 +62,12 @@ StatusOr<std::string> SpillFile::ReadBlock(const BlockHandle& handle, IoMode mod
   if (!block.empty() && !file_->TryRead(handle.offset, block)) {
     TL_RETURN_IF_ERROR(RunBlockingCall(workers_, mode, [&] {
       const Status status = file_->Read(handle.offset, block);
-      return status.ok() ? status : MakeErrorFromText(errors::kInternal, GetMessage(status));
+      // errors::kCorruption would mean that a copy of a partition is damaged.
+      return status.ok() ? status : MakeErrorFromText(errors::kIo, GetMessage(status));
     }));
   }
   if (ComputeChecksum(block) != handle.checksum) {
-    return MakeError(errors::kInternal, "a spill file has a wrong checksum at offset {}",
-                     handle.offset);
+    return MakeError(errors::kIo, "a spill file has a wrong checksum at offset {}", handle.offset);
   }
   return block;
 }

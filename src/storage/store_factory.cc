@@ -68,6 +68,10 @@ StatusOr<std::unique_ptr<RowStore>> StoreFactory::OpenStore(
       RemoveRecursively(disk, salvage_directory).IgnoreError();
       return MakeErrorFromText(errors::kIo, GetMessage(store.status()));
     }
+    if (HasErrorCode(salvage_status, errors::kNoSpaceForCopy)) {
+      TL_ASSIGN_OR_RETURN(const bool is_repaired, SalvageStoreInPlace(directory));
+      if (is_repaired) return OpenIntactStore(directory, environment);
+    }
     TL_RETURN_IF_ERROR(salvage_status);
     TL_RETURN_IF_ERROR(QuarantineDirectory(disk, directory));
   }

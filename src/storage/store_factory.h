@@ -42,6 +42,11 @@ class StoreFactory {
   // Copies the intact partitions of the store in `directory` to `target`.
   virtual Status SalvageStore(const std::string& directory, RowStore& target,
                               const io::Environment& environment) const = 0;
+  // For a disk without room for SalvageStore(). Removes the damaged partitions from the store in
+  // `directory`, and quarantines only their files. Returns false if the engine cannot.
+  virtual StatusOr<bool> SalvageStoreInPlace(const std::string& /*directory*/) const {
+    return false;
+  }
   // Returns how many reads of table files have met an unreadable sector.
   virtual uint64_t GetReadErrorCount() const = 0;
 

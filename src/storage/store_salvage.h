@@ -14,8 +14,13 @@ namespace twinleaf::storage {
 // Renames `directory` to the first unused name of `directory`.damaged, `directory`.damaged-2 and so
 // on. An earlier one may hold the only copy of some rows.
 Status QuarantineDirectory(io::Disk& disk, const std::string& directory);
+// Returns that name.
+std::string ChooseQuarantinePath(io::Disk& disk, const std::string& directory);
 // Returns those names, oldest first.
 std::vector<std::string> ListQuarantinedDirectories(io::Disk& disk, const std::string& directory);
+
+// Returns the error with which reading the checkpoint or the rows of `partition` fails.
+Status CheckPartition(const RowSource& source, PartitionId partition);
 
 // Copies each of `partitions` whose checkpoint and rows can all be read from `source` to `target`.
 Status CopyIntactPartitions(const RowSource& source, const std::set<PartitionId>& partitions,

@@ -1,10 +1,11 @@
-# A damaged footer keeps a leaf with a half-full disk from starting (open)
+# A damaged checkpoint keeps a RocksDB leaf with a half-full disk from starting (open)
 
-**Found by** an independent model-run test of the storage engine.
+**Found by** an independent model-run test of the storage engine, which showed it on the LSM engine. That engine is
+[fixed](../fixed/storage/lsm-salvage-lacks-space.md).
 
-**Symptom.** Four bytes of one table file were damaged, with 190 MiB of rows on a disk of 350 MiB. Every start ended with
-`No space left on device`, so the pair kept a single copy.
+**Symptom.** If a start finds a damaged checkpoint, and the disk lacks room for a copy of the thread's intact partitions, the leaf
+exits with `No space left on device`.
 
-**Cause,** from reading the code. `StoreFactory::OpenStore` can only copy all intact partitions of a thread to a second store.
+**Cause.** `RocksDbStoreFactory` does not implement `SalvageStoreInPlace`, so it can only copy those partitions to a second store.
 
-**Test.** No test shows this bug yet.
+**Test.** `RocksDbRowStoreTest.DamagedCheckpointIsNotSalvagedWithoutRoomForACopy` expects this failure.

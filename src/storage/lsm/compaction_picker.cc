@@ -18,7 +18,8 @@ struct Candidate {
   double score = 0;  // At least 1.
   size_t input_level = 0;
   size_t output_level = 0;
-  const TableSlice* slice = nullptr;  // Null for level 0, which is compacted as a whole.
+  const TableSlice* slice = nullptr;        // Null for level 0, which is compacted as a whole.
+  const TableRun* rewritten_run = nullptr;  // Only if `output_level` is 0.
 };
 
 bool HasDenseDeletions(const TableSlice& slice) {
@@ -56,6 +57,7 @@ class Picker {
     for (size_t level = 1; level <= kLastLevel; ++level) AddCandidates(level);
     std::ranges::stable_sort(candidates_, std::greater(), &Candidate::score);
     if (prefers_freeing_space) {
+      AddLevel0Rewrite();
       std::ranges::stable_partition(candidates_, [this](const Candidate& candidate) {
         return candidate.slice != nullptr && CanFreeSpace(*candidate.slice);
       });
@@ -86,6 +88,10 @@ class Picker {
     return live_sizes_.at(slice.table.get()) + std::min(size / 4, kMaxDeadSize) < size;
   }
 
+  bool HasDeadSpaceInLevel0(const TableSlice& slice) const {
+    return HasDeadSpace(slice) && slice.table->GetSize() > kMaxDeadSize / 16;
+  }
+
   bool CanFreeSpace(const TableSlice& slice) const {
     return HasDenseDeletions(slice) || HasDeadSpace(slice);
   }
@@ -96,15 +102,27 @@ class Picker {
     for (const TableRun& run : levels_.GetLevel0()) {
       weight += GetWeight(run.slices());
       for (const TableSlice& slice : run.slices()) {
-        if (HasDenseDeletions(slice) ||
-            (HasDeadSpace(slice) && slice.table->GetSize() > kMaxDeadSize / 16)) {
-          score = std::max(score, 1.0);
-        }
+        if (HasDenseDeletions(slice) || HasDeadSpaceInLevel0(slice)) score = std::max(score, 1.0);
       }
     }
     if (weight >= static_cast<double>(kLevel0TriggerCount * min_level_size_))
       score = std::max(score, 1.0);
     if (score >= 1) candidates_.push_back({score, 0, first_level_});
+  }
+
+  // The disk may lack room for a merge of level 0. So this rewrites the smallest run that has dead
+  // space, which makes room for the next one.
+  void AddLevel0Rewrite() {
+    const TableRun* smallest_run = nullptr;
+    for (const TableRun& run : levels_.GetLevel0()) {
+      if (std::ranges::any_of(run.slices(), std::bind_front(&Picker::HasDeadSpaceInLevel0, this)) &&
+          (smallest_run == nullptr ||
+           SumSliceSizes(run.slices()) < SumSliceSizes(smallest_run->slices()))) {
+        smallest_run = &run;
+      }
+    }
+    if (smallest_run != nullptr)
+      candidates_.insert(candidates_.begin(), {.score = 1, .rewritten_run = smallest_run});
   }
 
   void AddCandidates(size_t level) {
@@ -132,6 +150,12 @@ class Picker {
 
   Compaction Expand(const Candidate& candidate, LevelMask used_levels) const {
     Compaction compaction{.used_levels = used_levels, .output_level = candidate.output_level};
+    if (candidate.rewritten_run != nullptr) {
+      compaction.inputs.push_back(*candidate.rewritten_run);
+      compaction.table_size = kMaxTableSize;
+      compaction.frees_space = true;
+      return compaction;
+    }
     const TableRun& output = levels_.GetLevel(candidate.output_level);
     if (candidate.slice == nullptr) {
       compaction.inputs.assign(levels_.GetLevel0().begin(), levels_.GetLevel0().end());
@@ -176,6 +200,19 @@ class Picker {
 };
 
 }  // namespace
+
+size_t Compaction::FindOutputIndex(const LevelSet& level_set) const {
+  if (output_level > 0) return level_set.GetRunIndex(output_level);
+  // A range deletion can have shortened or removed any slice of the input.
+  const auto is_input = [this](const TableSlice& slice) {
+    const TableSlice* const input = inputs.front().FindSlice(slice.range.begin);
+    return input != nullptr && input->table == slice.table;
+  };
+  const auto has_input = [&](const TableRun& run) {
+    return std::ranges::any_of(run.slices(), is_input);
+  };
+  return std::ranges::find_if(level_set.runs, has_input) - level_set.runs.begin();
+}
 
 std::optional<Compaction> PickCompaction(const std::shared_ptr<const LevelSet>& levels,
                                          uint64_t min_level_size, LevelMask busy_levels,

@@ -16,8 +16,12 @@ inline constexpr size_t kLevel0TriggerCount = 4;
 
 using LevelMask = std::bitset<kLastLevel + 1>;
 
-// Replaces `inputs` by their merged entries in `output_level`.
+// Replaces `inputs` by their merged entries in `output_level`. With level 0, it rewrites one run.
 struct Compaction {
+  // Returns the index of the run of `level_set` that gets the output. With an `output_level` of 0,
+  // that is the run of the only input, or the number of runs if nothing is left of the input.
+  size_t FindOutputIndex(const LevelSet& level_set) const;
+
   std::shared_ptr<const LevelSet> levels;  // At the start.
   LevelMask used_levels;
   size_t output_level = 0;

@@ -110,6 +110,8 @@ bool Compactor::RunCompaction() {
       space_error_.RecordFailure(status, merged_size);
       lacked_space_ = true;
     }
+    // Further runs of level 0 may have dead space.
+    if (level == 0) lacked_space_ = true;
     if (status.ok()) space_error_.RecordSuccess(merged_size);
   }
   return status.ok() || Sleep(kRetryDelay);
@@ -122,8 +124,7 @@ StatusOr<TableRun> Compactor::MergeInputs(const Compaction& compaction) {
         CreateTableSource(input, {.bounds = input.GetBounds(), .fills_index_cache = false}));
   }
   const LevelSet& levels = *compaction.levels;
-  const auto lower_runs =
-      std::span(levels.runs).subspan(levels.GetRunIndex(compaction.output_level) + 1);
+  const auto lower_runs = std::span(levels.runs).subspan(compaction.FindOutputIndex(levels) + 1);
   const bool is_last_level = lower_runs.empty();
   uint64_t reserved_size = directory_.reserved_size();
   // Otherwise a disk that is full up to its reserve could never be emptied.

@@ -78,13 +78,13 @@ StatusOr<bool> LevelEditor::IngestRun(const TableRun& run, const std::atomic<boo
   for (const TableSlice& slice : run.slices()) {
     TL_ASSIGN_OR_RETURN(const size_t older_index, FindNewestEntry(levels, slice.range));
     const size_t index = older_index - 1;
-    levels.runs[index].RemoveRange(slice.range);
-    levels.runs[index].AddSlice(slice);
     for (RunningCompaction& running : running_compactions_) {
-      if (levels.GetRunIndex(running.compaction.output_level) == index) {
+      if (running.compaction.FindOutputIndex(levels) == index) {
         removals.emplace_back(&running, slice.range);
       }
     }
+    levels.runs[index].RemoveRange(slice.range);
+    levels.runs[index].AddSlice(slice);
   }
   TL_RETURN_IF_ERROR(CommitLevels(std::move(levels)));
   for (auto& [running, range] : removals) running->removed_ranges.push_back(std::move(range));
@@ -113,22 +113,20 @@ Status LevelEditor::EndCompaction(const Compaction* compaction, StatusOr<TableRu
   TL_RETURN_IF_ERROR(output.status());
 
   LevelSet levels = *levels_;
+  const size_t output_index = ended.compaction.FindOutputIndex(levels);
+  if (output_index == levels.runs.size()) return OkStatus();
   for (const TableRun& input : ended.compaction.inputs) {
     for (const TableSlice& slice : input.slices()) {
       for (TableRun& run : levels.runs) run.RemoveSlice(slice);
     }
   }
   for (const KeyRange& range : ended.removed_ranges) output->RemoveRange(range);
-  TableRun& output_level = levels.runs[levels.GetRunIndex(ended.compaction.output_level)];
-  for (const TableSlice& slice : output->slices()) output_level.AddSlice(slice);
+  for (const TableSlice& slice : output->slices()) levels.runs[output_index].AddSlice(slice);
   return CommitLevels(std::move(levels));
 }
 
 Status LevelEditor::CommitLevels(LevelSet levels, bool is_flush) {
-  const auto level0_end = levels.runs.end() - kLastLevel;
-  levels.runs.erase(
-      std::ranges::remove_if(levels.runs.begin(), level0_end, &TableRun::empty).begin(),
-      level0_end);
+  levels.RemoveEmptyLevel0Runs();
   TL_RETURN_IF_ERROR(manifest_.StoreLevels(levels));
   levels_ = std::make_shared<LevelSet>(std::move(levels));
   listener_(levels_, is_flush);

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_STORAGE_LSM_LEVEL_SET_H_
 #define TWINLEAF_STORAGE_LSM_LEVEL_SET_H_
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <span>
@@ -29,6 +30,12 @@ struct LevelSet {
 
   void RemoveRange(KeyBounds bounds) {
     for (TableRun& run : runs) run.RemoveRange(bounds);
+  }
+
+  void RemoveEmptyLevel0Runs() {
+    const auto level0_end = runs.end() - kLastLevel;
+    runs.erase(std::ranges::remove_if(runs.begin(), level0_end, &TableRun::empty).begin(),
+               level0_end);
   }
 
   // Replaces the entries of `partition` by its staged copy, which must exist.

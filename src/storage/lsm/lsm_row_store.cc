@@ -1,7 +1,5 @@
 #include "storage/lsm/lsm_row_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -13,9 +11,9 @@
 #include "storage/lsm/lsm_tree.h"
 #include "storage/lsm/non_blocking_reader.h"
 #include "storage/lsm/table_loader.h"
+#include "storage/lsm/tree_salvage.h"
 #include "storage/lsm/uncached_tree_snapshot.h"
 #include "storage/row_cache/row_cache.h"
-#include "storage/store_salvage.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -118,7 +116,10 @@ class LsmRowStore final : public CheckpointingRowStore {
   }
 
   bool IsWriteStalled() const override { return tree_->IsWriteStalled(); }
-  bool IsWriteBacklogged() const override { return tree_->IsWriteBacklogged(); }
+  bool IsWriteBacklogged() const override {
+    // No wait shrinks level 0 while compactions fail.
+    return tree_->IsFlushBacklogged() || (tree_->IsWriteBacklogged() && GetBackgroundError().ok());
+  }
   Status GetBackgroundError() const override {
     return tree_->compactor().GetError(environment_.clock->GetMonotonicTime());
   }
@@ -223,24 +224,13 @@ LsmStoreFactory::LsmStoreFactory(io::TableDisk* disk, size_t memory_limit, size_
 Status LsmStoreFactory::SalvageStore(const std::string& directory, RowStore& target,
                                      const io::Environment& /*environment*/) const {
   TableDirectory tables(disk_, directory, index_cache_);
-  std::vector<KeyRange> damaged_ranges;
-  TL_ASSIGN_OR_RETURN(LevelSet levels, Manifest(&tables).ReadLevels(&damaged_ranges));
-  const TreeReader source(std::make_shared<TreeVersion>(
-                              TreeVersion{.levels = std::make_shared<LevelSet>(std::move(levels))}),
-                          kLatestSequence);
-  std::set<PartitionId> partitions;
-  for (const PartitionId partition : source.ListStoredPartitions()) {
-    const KeyRange keys = GetPartitionKeyRange(partition);
-    const auto is_disjoint = [&](const KeyRange& range) {
-      return KeyBounds(keys).Intersect(range).empty();
-    };
-    if (std::ranges::all_of(damaged_ranges, is_disjoint)) {
-      partitions.insert(partition);
-    } else {
-      spdlog::error("partition {}: cannot salvage a copy: one of its tables is damaged", partition);
-    }
-  }
-  return CopyIntactPartitions(source, partitions, target);
+  return CopyIntactTreePartitions(tables, target);
+}
+
+StatusOr<bool> LsmStoreFactory::SalvageStoreInPlace(const std::string& directory) const {
+  TableDirectory tables(disk_, directory, index_cache_);
+  TL_RETURN_IF_ERROR(RemoveDamagedTreePartitions(tables));
+  return true;
 }
 
 StatusOr<std::unique_ptr<RowStore>> LsmStoreFactory::OpenIntactStore(

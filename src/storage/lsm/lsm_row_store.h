@@ -24,6 +24,7 @@ class LsmStoreFactory final : public StoreFactory {
       const std::string& directory, const io::Environment& environment) const override;
   Status SalvageStore(const std::string& directory, RowStore& target,
                       const io::Environment& environment) const override;
+  StatusOr<bool> SalvageStoreInPlace(const std::string& directory) const override;
   uint64_t GetReadErrorCount() const override { return disk_->GetReadErrorCount(); }
 
   io::TableDisk* disk_;

@@ -172,9 +172,13 @@ std::shared_ptr<const TreeVersion> LsmTree::GetVersion() {
   return version_;
 }
 
+double LsmTree::GetFlushBacklog() const {
+  return static_cast<double>(sealed_size_) / static_cast<double>(memtable_size_) /
+         kMaxSealedMemtableCount;
+}
+
 double LsmTree::GetBacklog() const {
-  return std::max(static_cast<double>(sealed_size_) / static_cast<double>(memtable_size_) /
-                      kMaxSealedMemtableCount,
+  return std::max(GetFlushBacklog(),
                   static_cast<double>(compactor_.level0_run_count()) / kMaxLevel0RunCount);
 }
 

@@ -75,6 +75,8 @@ class LsmTree {
   // See RowStore.
   bool IsWriteStalled() const { return GetBacklog() > 1; }
   bool IsWriteBacklogged() const { return GetBacklog() > 0.5; }
+  // The same without the runs of level 0.
+  bool IsFlushBacklogged() const { return GetFlushBacklog() > 0.5; }
 
   // The rest is thread-safe.
 
@@ -91,6 +93,7 @@ class LsmTree {
   std::shared_ptr<const TreeVersion> GetVersion();
   // Returns the work that flushes or compactions have left, as a share of the limit.
   double GetBacklog() const;
+  double GetFlushBacklog() const;
   void ChangeVersion(absl::FunctionRef<void(TreeVersion&)> change);
   Status GetFlushError() const;
 

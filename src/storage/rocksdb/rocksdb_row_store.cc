@@ -136,8 +136,10 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   }
 
   bool IsWriteBacklogged() const override {
+    // No wait shrinks level 0 while compactions fail.
     return CountImmutableMemtables() > kMaxImmutableMemtableCount / 2 ||
-           compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth / 2;
+           (compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth / 2 &&
+            GetBackgroundError().ok());
   }
 
   Status GetBackgroundError() const override {

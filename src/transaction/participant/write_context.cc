@@ -220,8 +220,9 @@ Status WriteContext::RunProgram(const CachedProgramPointer& cached_program) {
   is_spill_deferred_ = call_.row_sharing != RowSharing::kNone && branch_->spilled_runs == nullptr;
   Status status =
       is_spill_deferred_ ? RunWithRowSharing(cached_program) : (*cached_program->code)->Run(*this);
-  return !spill_error_.ok() && HasErrorCode(status, errors::kTransactionTooLarge) ? spill_error_
-                                                                                  : status;
+  return !spill_error_.ok() && HasErrorCode(status, errors::kTransactionTooLarge)
+             ? partition_.ReportReadError(spill_error_)
+             : status;
 }
 
 Status WriteContext::SpillIfNeeded(size_t next_size) {

@@ -76,10 +76,10 @@ void WriteExecutor::HandleFetchOutput(Peer& peer, const FetchOutput& request) {
   if (request.part_index + 1 == output->part_count())
     branch->spilled_outputs.erase(request.call_number);
 
-  fibers_.Start([this, &peer, request, output] {
+  fibers_.Start([this, &peer, request, output, branch] {
     const Operation operation(shard_, peer, request.request_id);
     const StatusOr<std::string> part = output->ReadPart(request.part_index);
-    if (!part.ok()) return operation.SendStatus(part.status());
+    if (!part.ok()) return operation.SendStatus(branch->partition->ReportReadError(part.status()));
     Reply reply{.chunk = *part};
     operation.SendReply(reply);
   });

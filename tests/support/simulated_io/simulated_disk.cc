@@ -47,12 +47,14 @@ class SimulatedDisk::SimulatedTemporaryFile final : public io::TemporaryFile {
     if (disk_->fault_ == Fault::kFull || disk_->is_nearly_full_) {
       return MakeError(errors::kTemporarySpaceFull, "the simulated disk is full");
     }
+    if (disk_->fault_ == Fault::kTemporaryFilesFail) return MakeSystemError(EIO, "cannot write");
     contents_.resize(std::max(contents_.size(), offset + data.size()));
     contents_.replace(offset, data.size(), data);
     return OkStatus();
   }
 
   Status Read(uint64_t offset, std::span<char> buffer) override {
+    if (disk_->fault_ == Fault::kTemporaryFilesFail) return MakeSystemError(EIO, "cannot read");
     TL_CHECK(contents_.copy(buffer.data(), buffer.size(), offset) == buffer.size());
     return OkStatus();
   }

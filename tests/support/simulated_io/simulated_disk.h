@@ -27,7 +27,7 @@ class SimulatedDisk final : public io::Disk {
     std::map<std::string, Contents> files;
     std::set<std::string> directories;
   };
-  enum class Fault { kNone, kFull, kSyncFails };
+  enum class Fault { kNone, kFull, kSyncFails, kTemporaryFilesFail };
 
   explicit SimulatedDisk(Scheduler* scheduler) : scheduler_(scheduler) {}
 
@@ -49,7 +49,8 @@ class SimulatedDisk final : public io::Disk {
   Image CaptureImage() const;
   void RestoreImage(const Image& image);
 
-  // kFull fails writes that extend a file; kSyncFails fails syncs and durable writes.
+  // kFull fails writes that extend a file; kSyncFails fails syncs and durable writes;
+  // kTemporaryFilesFail fails the reads and writes of temporary files.
   void SetFault(Fault fault) { fault_ = fault; }
 
   // Durable writes and the process's worker tasks do not finish while the disk is stalled.

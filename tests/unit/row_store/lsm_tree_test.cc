@@ -5,6 +5,7 @@
 #include <deque>
 #include <latch>
 #include <random>
+#include <ranges>
 
 #include "base/errors.h"
 #include "io/fiber.h"
@@ -307,6 +308,38 @@ TEST_F(LsmTreeTest, DeletedRangeIsReclaimedWithinTheReserve) {
   tree->DeleteRange(GetPartitionKeyRange(1));
   Flush();
   EXPECT_TRUE(loop.RunUntil([&] { return tree->stored_size() < original_size / 2; }));
+}
+
+TEST_F(LsmTreeTest, DeletedRangeOfLevel0IsReclaimedWithoutRoomForAMerge) {
+  tree.emplace(directory, LsmTree::Options{.disk = &disk,
+                                           .memtable_size = 16 << 20,
+                                           .index_cache = std::make_shared<IndexCache>(4 << 20)});
+  ASSERT_EQ(tree->Open(), OkStatus());
+  for (size_t i = 0; i < kLevel0TriggerCount; ++i) {
+    PutRows(5000);
+    Flush();
+  }
+  ASSERT_TRUE(loop.RunUntil([&] { return tree->compactor().level0_run_count() == 0; }));
+  // Level 0 alone does not fit either. The rewritten run must hide these rows, and keep a deletion.
+  PutRows(10'000);
+  Flush();
+  const uint64_t original_size = tree->stored_size();
+  const KeyRange dropped = MakePrefixRange(EncodeStoreKey(1, "dropped"));
+  std::string value(1000, 0);
+  for (int i = 0; i < 500; ++i) {
+    std::ranges::generate(value, std::ref(random));
+    tree->PutRow(dropped.begin + std::to_string(i), value);
+  }
+  PutRows(20);
+  tree->DeleteRow(expected.extract(expected.begin()).key());
+  Flush();
+  disk.SetFreeSize(300'000);
+  tree->DeleteRange(dropped);
+  for (auto& [key, row_value] : expected | std::views::take(300))
+    tree->PutRow(key, row_value = "new");
+  Flush();
+  EXPECT_TRUE(loop.RunUntil([&] { return tree->stored_size() < original_size + 100'000; }));
+  EXPECT_EQ(ReadAllRows(tree->GetLatestReader()).value(), expected);
 }
 
 TEST_F(LsmTreeTest, OversizedLevelIsCompactedBeforeAFullLevel0) {

@@ -195,6 +195,18 @@ TEST_P(RowStoreTest, FlushUsesTheDiskReserveAndANewCopyDoesNot) {
   EXPECT_EQ(ReadRows(*store, 1).size(), 100);
 }
 
+TEST_P(RowStoreTest, LargeWritesDoNotWaitForCompactionsThatFail) {
+  store.reset();
+  // The reserve of this many shards exceeds any disk.
+  store = OpenStore(GetEngine(), /*shard_count=*/size_t{1} << 30).value();
+  for (int run_count = 0; run_count < 20; ++run_count) {
+    Apply(1, MakeLargeRows("row", 100));
+    Checkpoint();
+  }
+  ASSERT_TRUE(loop.RunUntil([&] { return !store->GetBackgroundError().ok(); }));
+  EXPECT_TRUE(loop.RunUntil([&] { return !store->IsWriteBacklogged(); }));
+}
+
 TEST_P(RowStoreTest, EarlierDropDoesNotDeleteANewCopy) {
   for (const bool drops_before_loader : {false, true}) {
     Apply(1, MakePut("old", "1"));
@@ -405,6 +417,47 @@ TEST_P(RowStoreTest, DamagedCheckpointCostsOnlyItsPartitionAndNoFile) {
   }
   EXPECT_TRUE(std::filesystem::exists(directory + ".damaged/" + GetRootFileName()));
   EXPECT_TRUE(std::filesystem::exists(directory + ".damaged-2/" + GetRootFileName()));
+}
+
+// An expected failure: journal/bugs/open/salvage-lacks-space.md.
+TEST_F(RocksDbRowStoreTest, DamagedCheckpointIsNotSalvagedWithoutRoomForACopy) {
+  Apply(2, MakeLargeRows("kept", 1000));
+  Checkpoint();
+  Apply(1, MakeLargeRows("key", 20));
+  Checkpoint();
+  store.reset();
+  DamageFile(ListTableFiles().back(), 10);
+  const Status status = OpenStore(GetEngine(), /*shard_count=*/size_t{1} << 30).status();
+  EXPECT_TRUE(HasErrorCode(status, errors::kNoSpaceForCopy)) << status;
+}
+
+class LsmRowStoreTest : public RowStoreFixture {
+ protected:
+  StorageEngine GetEngine() const override { return StorageEngine::kLsm; }
+};
+
+TEST_F(LsmRowStoreTest, DamagedTableCostsOnlyItsPartitionWithoutRoomForACopy) {
+  LoadPartition(2, MakeLargeRows("kept", 1000), {1, 5}, {{kMetadataKey, "x"}});
+  const std::vector<std::filesystem::path> intact_paths = ListTableFiles();
+  LoadPartition(1, MakeLargeRows("lost", 100), {1, 7});
+  const Rows expected = ReadRows(*store, 2);
+  store.reset();
+  std::vector<std::filesystem::path> lost_paths;
+  std::ranges::set_difference(ListTableFiles(), intact_paths, std::back_inserter(lost_paths));
+  const std::filesystem::path damaged_path = std::ranges::max(
+      lost_paths, {}, [](const auto& path) { return std::filesystem::file_size(path); });
+  DamageFile(damaged_path, std::filesystem::file_size(damaged_path) - 13);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    store.reset();
+    // The reserve of this many shards exceeds any disk.
+    store = OpenStore(GetEngine(), /*shard_count=*/size_t{1} << 30).value();
+    EXPECT_EQ(store->GetAppliedPositions(), (std::map<PartitionId, LogPosition>{{2, {1, 5}}}));
+    EXPECT_EQ(store->GetMetadata(2).at(kMetadataKey), "x");
+    EXPECT_TRUE(ReadRows(*store, 2) == expected);
+    EXPECT_EQ(ReadRows(*store, 1), Rows());
+  }
+  EXPECT_TRUE(std::filesystem::exists((directory + ".damaged") / damaged_path.filename()));
+  EXPECT_FALSE(std::filesystem::exists(directory + ".damaged-2"));
 }
 
 TEST_P(RowStoreTest, StartOnAnUnreadableDiskGivesUpNoCopy) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/errors.h"
 #include "base/node_memory.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
@@ -22,6 +23,18 @@ const EngineOptions kStagingOptions{
 ScriptedClient::Steps MakeWrites(PartitionId last_partition) {
   return {Put(0, "ka", "1"), Put(0, "kb", "2"), Put(0, "kc", std::string(40, '3')),
           Put(last_partition, "kd", "4")};
+}
+
+TEST(LargeTransactionTest, OnlyDeletesWhileCompactionsLackSpace) {
+  ScriptedCluster cluster(1, kStagingOptions);
+  ScriptedClient client(&cluster);
+  ASSERT_EQ(Describe(client.Run(MakeWrites(0))), "");
+  simulated_io::SimulatedDisk& disk = cluster.GetHost(ScriptedCluster::GetLeafId(0)).disk();
+  disk.SetNearlyFull(true);
+  disk.SetCompactionError(MakeError(errors::kDiskFull, "the simulated disk is full"));
+  EXPECT_EQ(Describe(client.Run({Put(0, "ke", std::string(100, '5'))})), "error 1114");
+  EXPECT_EQ(Describe(client.Run({{test_support::Step::Kind::kDelete, 0, "kc"}})), "");
+  EXPECT_EQ(Describe(client.Run({Scan(0, "k")})), "ka=1 kb=2 kd=4");
 }
 
 TEST(LargeTransactionTest, IsAtomicWhereverAFailoverInterruptsItsParts) {

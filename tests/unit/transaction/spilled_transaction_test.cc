@@ -146,6 +146,26 @@ TEST(SpilledTransactionTest, PreparedBranchKeepsExactlyItsLocksAfterAFailover) {
   EXPECT_EQ(Describe(other.Run({Add(0, MakeKey(0), 1)})), "k000=2");
 }
 
+TEST(SpilledTransactionTest, FailedDiskGivesARetryableError) {
+  ScriptedCluster cluster(1, kSpillOptions);
+  ScriptedClient client(&cluster);
+  const auto spill_and_fail = [&] {
+    GetDisk(cluster).SetFault(Fault::kNone);
+    client.session().Rollback();
+    client.Begin();
+    ASSERT_EQ(Describe(client.Run(MakePuts(0, 20, std::string(100, 'x')))), "");
+    GetDisk(cluster).SetFault(Fault::kTemporaryFilesFail);
+  };
+  for (const Kind kind : {Kind::kGet, Kind::kScan, Kind::kGetForUpdate, Kind::kScanForUpdate}) {
+    spill_and_fail();
+    EXPECT_EQ(Describe(client.Run({{kind, 0, MakeKey(0)}})), "error 1213");
+  }
+  spill_and_fail();
+  EXPECT_EQ(Describe(client.Commit()), "error 1213");
+  EXPECT_EQ(Describe(client.Run({Scan(0, "k")})), "");
+  EXPECT_EQ(cluster.corruption_report_count(), 0);
+}
+
 TEST(SpilledTransactionTest, DeadlockOverASpilledLockIsDetected) {
   ScriptedCluster cluster(1, kSpillOptions);
   ScriptedClient large(&cluster);

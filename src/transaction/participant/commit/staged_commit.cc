@@ -30,6 +30,13 @@ std::string MakePartKey(TransactionId id, uint64_t part_index) {
   return key;
 }
 
+Status MakeCommitSpaceError(PartitionId partition_id, uint64_t byte_count) {
+  return MakeError(
+      errors::kTemporarySpaceFull,
+      "The leaf of partition {} has no disk space to commit {} bytes of the transaction",
+      partition_id, byte_count);
+}
+
 // Only another copy of the partition can continue.
 void ReportUnreadableWrites(const ShardState& shard, Partition& partition, const Status& status) {
   partition.ReportReadError(status).IgnoreError();
@@ -41,8 +48,8 @@ void ReportUnreadableWrites(const ShardState& shard, Partition& partition, const
 Status StagedCommitter::StageBranch(Branch& branch) {
   // A fence that starts a change log from now on waits for the branch.
   branch.is_staged = true;
-  if (branch.spilled_runs != nullptr) return StageRuns(branch);
-  return StageBatch(branch) ? OkStatus() : MakeLostBranchError(branch.partition->id());
+  if (branch.spilled_runs != nullptr) return branch.partition->ReportReadError(StageRuns(branch));
+  return StageBatch(branch);
 }
 
 Status StagedCommitter::StageRuns(Branch& branch) {
@@ -57,10 +64,7 @@ Status StagedCommitter::StageRuns(Branch& branch) {
   while (!stager.is_complete()) {
     // After the commit, the rows need as much space again.
     if (shard_.store->IsDiskNearlyFull() || shard_.store->GetFreeDiskSize() < byte_count) {
-      return MakeError(
-          errors::kTemporarySpaceFull,
-          "The leaf of partition {} has no disk space to commit {} bytes of the transaction",
-          partition_id, byte_count);
+      return MakeCommitSpaceError(partition_id, byte_count);
     }
     std::string record;
     Status status;
@@ -108,11 +112,13 @@ bool StagedCommitter::AppendStagedPart(Branch& branch, uint64_t part_index,
          !branch.is_decided() && !branch.partition->pipeline().IsStalled();
 }
 
-bool StagedCommitter::StageBatch(Branch& branch) {
+Status StagedCommitter::StageBatch(Branch& branch) {
+  const PartitionId partition_id = branch.partition->id();
   branch.DiscardUndoLog(shard_.long_work);
   MemoryReservation copy_memory;
   copy_memory.ForceResize(branch.size);
   std::shared_ptr<WriteSet> write_set;
+  uint64_t total_value_size = 0;
   io::RunOnWorker(
       *shard_.environment.compute_workers,
       [&, writes = std::move(branch.writes), increments = branch.escrow.EncodeIncrements(),
@@ -121,11 +127,18 @@ bool StagedCommitter::StageBatch(Branch& branch) {
                                    shard_.field_codec);
         writes = nullptr;
         write_set->BuildIndex();
+        for (const auto& [key, value] : write_set->index())
+          total_value_size += value.value_or("").size();
       });
   copy_memory.ForceResize(0);
-  if (branch.is_decided()) return false;
+  if (branch.is_decided()) return MakeLostBranchError(partition_id);
 
   const size_t part_size = shard_.options.staged_part_size;
+  // While compactions fail, the rows would take the log's reserve. Deletions stay possible.
+  if (total_value_size > part_size && !shard_.store->GetBackgroundError().ok() &&
+      shard_.store->GetFreeDiskSize() < total_value_size) {
+    return MakeCommitSpaceError(partition_id, total_value_size);
+  }
   const std::string_view batch = write_set->batch();
   branch.staged_set = write_set;
   branch.staged_part_count = batch.size() / part_size + 1;
@@ -136,9 +149,9 @@ bool StagedCommitter::StageBatch(Branch& branch) {
     AppendMutation(Mutation{Mutation::Kind::kPut, MakePartKey(branch.id, i),
                             batch.substr(i * part_size, part_size)},
                    &record);
-    if (!AppendStagedPart(branch, i, record)) return false;
+    if (!AppendStagedPart(branch, i, record)) return MakeLostBranchError(partition_id);
   }
-  return true;
+  return OkStatus();
 }
 
 bool StagedCommitter::ApplyWrites(Branch& branch) {

@@ -45,7 +45,7 @@ class StagedCommitter {
     int read_retry_count = 0;  // Of before-images, also in earlier parts.
   };
 
-  bool StageBatch(Branch& branch);
+  Status StageBatch(Branch& branch);
   // For a branch that has spilled. It also stages the spilled locks.
   Status StageRuns(Branch& branch);
   // Spills the buffered writes, and the entries of the change logs for all writes.
