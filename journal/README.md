@@ -122,20 +122,16 @@ describes the code at the time of writing, so its names and figures can be out o
 - [ALTER TABLE converts BIT to other text than MySQL (open)](bugs/open/alter-converts-bits-to-digits.md)
 - [ALTER TABLE rounds values that MySQL keeps (open)](bugs/open/alter-rounds-doubles.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
-- [The eviction of a large row cache blocks a leaf (open)](bugs/open/cache-eviction-stalls-leaf.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
-- [A dropped table keeps its space on a half-full disk (open)](bugs/open/dropped-table-keeps-space.md)
 - [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
-- [A failing disk gives a spilled transaction an error that is not retryable (open)](bugs/open/failed-disk-error-is-not-retryable.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
 - [A full-text search takes a dotted capital I as an accented letter (open)](bugs/open/fulltext-word-with-dotted-i.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
-- [On nearly full disks, a large commit never ends (open)](bugs/open/large-commit-on-full-disks.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
@@ -146,13 +142,12 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [MySQL computes STORED columns again when it copies a table (open)](bugs/open/rebuild-recomputes-stored-columns.md)
-- [FOR SHARE of a reference table needs partition 0 (open)](bugs/open/reference-lock-needs-first-partition.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [A dropped account runs a statement through a removed aggregator (open)](bugs/open/removed-aggregator-outlives-drop-user.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
 - [A MySQL replica computes other values for a row with two UTC offsets (open)](bugs/open/row-with-two-utc-offsets.md)
-- [A damaged footer keeps a leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
+- [A damaged checkpoint keeps a RocksDB leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
@@ -161,7 +156,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A reader of the binary log takes an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
-- [Some work takes a leaf past its memory limit (open)](bugs/open/uncharged-leaf-memory.md)
 - [An undo statement changes the type of a JSON `TIMESTAMP` outside the range in UTC (open)](bugs/open/undo-changes-type-of-json-timestamp.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
 - [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
@@ -297,6 +291,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One JSON document took each aggregator past its memory limit](bugs/fixed/limits/binary-log-parses-large-document.md)
 - [The binary log stopped at a transaction that exceeded the aggregator's memory](bugs/fixed/limits/binary-log-stops-at-large-transaction.md)
 - [A bulk update ended the young snapshots of all tables](bugs/fixed/limits/bulk-update-ends-snapshots.md)
+- [The eviction of a large row cache blocked a leaf](bugs/fixed/limits/cache-eviction-stalls-leaf.md)
 - [A large cascade had to fit in memory](bugs/fixed/limits/cascade-does-not-spill.md)
 - [A catalog of many megabytes exceeded a small memory limit](bugs/fixed/limits/catalog-memory.md)
 - [A burst of wide commits caused failovers](bugs/fixed/limits/commit-burst-causes-failover.md)
@@ -343,6 +338,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An overloaded leaf never shed multi-row writes](bugs/fixed/limits/survivor-never-sheds-writes.md)
 - [Table files took the descriptors that the log needs](bugs/fixed/limits/table-files-exhaust-descriptors.md)
 - [The members and texts of temporary tables were not charged](bugs/fixed/limits/temporary-table-members-were-not-charged.md)
+- [Wide commits, takeovers and paused scans took a leaf past its memory limit](bugs/fixed/limits/uncharged-leaf-memory.md)
 - [Unread results of many leaves exceeded the memory limit](bugs/fixed/limits/unread-fan-out-memory.md)
 - [An update of 18 MB exceeded a budget of 32 MiB](bugs/fixed/limits/update-holds-rows-three-times.md)
 - [The expressions of a materialized view ignored the memory limit and blocked the event loop](bugs/fixed/limits/view-expressions-ran-without-a-host.md)
@@ -751,6 +747,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf without room for a compaction exited, was not demoted, or was never readmitted](bugs/fixed/storage/compaction-without-space.md)
 - [A leaf whose compaction met a damaged block stayed degraded](bugs/fixed/storage/damaged-leaf-never-rebuilt.md)
 - [The disk reserve stopped leaves, and kept deleted rows](bugs/fixed/storage/disk-reserve-blocks-recovery.md)
+- [A dropped table kept its space on a half-full disk](bugs/fixed/storage/dropped-table-keeps-space.md)
+- [A failing disk gave a spilled transaction an error that is not retryable](bugs/fixed/storage/failed-disk-error-is-not-retryable.md)
+- [On nearly full disks, a large commit never ended](bugs/fixed/storage/large-commit-on-full-disks.md)
+- [A damaged footer kept a leaf with a half-full disk from starting](bugs/fixed/storage/lsm-salvage-lacks-space.md)
 - [A damaged file changed the storage engine of a leaf with one thread](bugs/fixed/storage/quarantine-changes-engine.md)
 - [One damaged block cost all only copies of a shard](bugs/fixed/storage/quarantine-of-only-copies.md)
 - [The remains of a deleted copy could catch up with rows of their own](bugs/fixed/storage/remains-of-deleted-copy.md)
@@ -796,6 +796,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A locked parent row did not block new children](bugs/fixed/transactions/parent-lock-excludes-children.md)
 - [A partitioned aggregator ignored table locks and account changes](bugs/fixed/transactions/partitioned-aggregator-ignores-locks.md)
 - [A transaction got answers after it had lost a lock](bugs/fixed/transactions/reads-after-lost-locks.md)
+- [FOR SHARE of a reference table needed partition 0](bugs/fixed/transactions/reference-lock-needs-first-partition.md)
 - [An unchanged upsert locked only one copy of a reference row](bugs/fixed/transactions/reference-lock-on-one-copy.md)
 - [Reads of a reference table chose a copy that could not answer](bugs/fixed/transactions/reference-read-without-master.md)
 - [A leaf that refused service delayed transactions on other pairs](bugs/fixed/transactions/refusing-pair-stalls-others.md)
