@@ -20,6 +20,12 @@ bool IsHome(const ClusterState& state, const Node& leaf) {
   return std::ranges::find(state.home_leaf_ids(), leaf.id()) != state.home_leaf_ids().end();
 }
 
+// Returns whether `leaf` is an unpaired member that neither has nor awaits partitions.
+bool IsIdleMember(const ClusterState& state, const Node& leaf) {
+  return leaf.role() == Node::LEAF && leaf.assignment() == Node::MEMBER && leaf.partner_id() == 0 &&
+         !leaf.awaits_partitions() && !IsHome(state, leaf);
+}
+
 bool IsActivePairOutsideDomain(const ClusterState& state, const Node& leaf,
                                const std::string& domain) {
   const Node* partner = FindNode(state, leaf.partner_id());
@@ -94,10 +100,7 @@ int CountInSyncCopies(const ClusterState& state, const Node& leaf) {
 void ReinstateReplacedLeaves(MapEditor& editor, std::vector<Node*>& members) {
   const ClusterState& state = editor.state();
   for (Node* returned : members) {
-    if (returned->assignment() != Node::MEMBER || returned->partner_id() != 0 ||
-        returned->awaits_partitions() || IsHome(state, *returned)) {
-      continue;
-    }
+    if (!IsIdleMember(state, *returned)) continue;
     for (Node* leaf : members) {
       const Node* partner = editor.FindNode(leaf->partner_id());
       if (partner == nullptr || !IsActiveMember(*partner) ||
@@ -114,6 +117,20 @@ void ReinstateReplacedLeaves(MapEditor& editor, std::vector<Node*>& members) {
   std::erase_if(members, [](const Node* leaf) { return leaf->assignment() == Node::SPARE; });
 }
 
+bool HasPairInOneDomain(const ClusterState& state) {
+  return std::ranges::any_of(state.nodes(), [&](const Node& leaf) {
+    const Node* partner = FindNode(state, leaf.partner_id());
+    return partner != nullptr && partner->failure_domain() == leaf.failure_domain();
+  });
+}
+
+// As members, they would return to form an empty pair with the leaves that were displaced.
+void ConvertReplacedLeavesToSpares(ClusterState& state) {
+  for (Node& leaf : *state.mutable_nodes()) {
+    if (leaf.is_down() && IsIdleMember(state, leaf)) leaf.set_assignment(Node::SPARE);
+  }
+}
+
 }  // namespace
 
 void ArrangePairs(MapEditor& editor, bool are_joins_paused) {
@@ -124,9 +141,11 @@ void ArrangePairs(MapEditor& editor, bool are_joins_paused) {
   if (is_first_placement && members.size() < (initial_count == 0 ? 2 : initial_count)) return;
   if (!are_joins_paused && (!is_first_placement || initial_count == 0)) return;
 
+  const bool had_pair_in_one_domain = HasPairInOneDomain(state);
   ReinstateReplacedLeaves(editor, members);
   PairUnpairedMembers(editor, members);
   SeparatePartners(editor, members);
+  if (had_pair_in_one_domain && !HasPairInOneDomain(state)) ConvertReplacedLeavesToSpares(state);
   const auto is_new = [](const Node* leaf) {
     return leaf->awaits_partitions() && leaf->partner_id() != 0;
   };

@@ -256,6 +256,15 @@ Status ForceElection(SqlThread& thread) {
                    "start the leaves first");
 }
 
+// Until a new master has answered a heartbeat, the next statement could not confirm its account.
+void WaitForMasterHeartbeat(Session& session) {
+  SqlThread& thread = session.thread();
+  const MonotonicTime deadline = thread.GetTime() + kFailureDetectionTimeout;
+  while (!thread.control().HasMaster() && thread.GetTime() < deadline) {
+    if (!session.Sleep(kProgressInterval).ok()) return;
+  }
+}
+
 // The master removes only an aggregator that it has declared down, which takes it a moment.
 Status WaitForFailureDetection(const sql::ClusterStatement& statement, Session& session) {
   SqlThread& thread = session.thread();
@@ -299,8 +308,10 @@ Status SubmitCommand(const sql::ClusterStatement& statement, Session& session) {
       change.mutable_finalize_upgrade();
       return thread.SubmitChange(std::move(change));
     case Kind::kSetAsMaster:
-      return statement.is_forced ? ForceElection(thread)
-                                 : BecomeMaster(thread, /*is_forced=*/false);
+      TL_RETURN_IF_ERROR(statement.is_forced ? ForceElection(thread)
+                                             : BecomeMaster(thread, /*is_forced=*/false));
+      WaitForMasterHeartbeat(session);
+      return OkStatus();
     case Kind::kStartStandby:
       return StartStandby(statement.location, session);
     case Kind::kPromoteStandby:

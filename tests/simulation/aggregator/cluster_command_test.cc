@@ -168,6 +168,28 @@ TEST_F(ClusterCommandTest, ReturnedLeafReplacesASpareInTheDomainOfItsPartner) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "100");
 }
 
+TEST_F(ClusterCommandTest, ReplacedLeafReturnsAsASpareIfANewLeafHasSeparatedItsPair) {
+  StartSqlCluster({.leaf_count = 2});
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  SimulatedNode& spare = cluster_->AddLeaf(/*is_spare=*/true);
+  spare.options().agent.failure_domain =
+      cluster_->FindPartner(leaf)->options().agent.failure_domain;
+  cluster_->StartNode(spare);
+  leaf.LosePower();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("leaf_replaced") == 1; }));
+  ExpectHealthy();
+  SimulatedNode& successor = cluster_->AddLeaf(/*is_spare=*/false);
+  successor.options().agent.failure_domain = leaf.options().agent.failure_domain;
+  cluster_->StartNode(successor);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("leaf_replaced") == 2; }));
+  ExpectHealthy();
+
+  cluster_->StartNode(leaf);
+  cluster_->RunFor(10s);
+  EXPECT_EQ(cluster_->GetMap().FindNode(leaf.id())->assignment(), topology::Node::SPARE);
+  EXPECT_EQ(Query("SELECT COUNT(partner) FROM information_schema.leaves"), "2");
+}
+
 TEST_F(ClusterCommandTest, RestoreRedundancyKeepsADetachedLeaf) {
   StartSqlCluster({.spare_count = 1});
   Execute("DETACH LEAF 'leaf-0'");
@@ -189,6 +211,22 @@ TEST_F(ClusterCommandTest, AggregatorWithAnEmptyDiskCanBeForcedToBeTheMaster) {
   Execute("AGGREGATOR SET AS MASTER FORCE");
   ExpectHealthy();
   for (int index = 0; index < 3; ++index) EXPECT_EQ(Connect(index)->Query("SELECT id FROM t"), "7");
+}
+
+TEST_F(ClusterCommandTest, CommandFollowsAForcedElectionWhileNoPartitionServes) {
+  for (Duration delay = 0ms; delay < 100ms; delay += 20ms) {
+    StartSqlCluster({.aggregator_count = 3, .leaf_count = 2});
+    cluster_->GetAggregator(0).Kill();
+    cluster_->GetAggregator(1).Kill();
+    for (SimulatedNode* leaf : cluster_->leaves()) leaf->Kill();
+    cluster_->RunFor(2s);
+    cluster_->StartNode(cluster_->GetLeaf(0));
+    cluster_->RunFor(3s + delay);
+    cluster_->GetAggregator(2).disk().SetExtraLatency(delay);
+    client_ = Connect(2);
+    Execute("AGGREGATOR SET AS MASTER FORCE");
+    Execute("REMOVE AGGREGATOR 'aggregator-0'");
+  }
 }
 
 TEST_F(ClusterCommandTest, ReadsOfAllPartitionsContinueDuringALongRebalance) {
