@@ -71,6 +71,7 @@ DATA_STATEMENTS = """
     DELETE FROM own.t WHERE id IN (SELECT id FROM other.t)
     DELETE a FROM (SELECT 1) d LEFT JOIN (own.t a JOIN other.t b ON a.n = b.n) ON TRUE
     DELETE b FROM own.t a JOIN other.t b ON a.id = b.id
+    DELETE b FROM own.t a, other.t b WHERE a.id = 1
     DELETE FROM other.t
     EXPLAIN SELECT * FROM other.t
     EXPLAIN SELECT * FROM own.nested

@@ -95,6 +95,10 @@ WallTime Session::GetStatementTime() const {
 
 void Session::BeginStatement() {
   PinMetadata();
+  // The visibility of definitions depends on the account too. This call sends no request.
+  if (identity_.unconfirmed_credentials && thread_->HasConfirmedAccounts()) [[unlikely]] {
+    ConfirmAccount().IgnoreError();
+  }
   set_shape(nullptr, StatementClass::kOther);
   start_time_ = thread_->GetTime();
   statement_time_.reset();

@@ -41,8 +41,10 @@ Status ShowDiagnostics(const sql::ShowStatement& statement, const Request& reque
 Status ShowGrants(const sql::ShowStatement& statement, const Request& request) {
   Session& session = request.session;
   session.SynchronizeMetadata();
+  const bool names_account = statement.user && !statement.user->is_current_user;
+  if (names_account) TL_RETURN_IF_ERROR(session.ConfirmAccount());
   const Account* account = &session.GetStoredAccount();
-  if (statement.user && !statement.user->is_current_user) {
+  if (names_account) {
     account = session.metadata().accounts.Find(statement.user->name, statement.user->host);
     if (account != &session.GetStoredAccount()) {
       TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kCreateUser));

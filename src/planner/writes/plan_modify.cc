@@ -283,8 +283,12 @@ Status StatementPlanner::PlanModify(const LogicalQuery& query, plan::Modify modi
   modify.has_joins = query.from.sources.size() != 1 ||
                      query.from.sources[0]->kind != Source::Kind::kTable ||
                      !logical_.subqueries.empty();
+  // As in MySQL, a DELETE with a join needs SELECT on all of its tables.
+  const bool is_joined_delete = modify.is_delete && query.from.sources.size() > 1;
   for (const SourcePointer& source : query.from.sources) {
-    if (!source->is_written || !Intersect(source->slots, read_slots).empty()) continue;
+    if (is_joined_delete || !source->is_written || !Intersect(source->slots, read_slots).empty()) {
+      continue;
+    }
     // A statement that reads no column of a target needs no SELECT privilege on it.
     const catalog::Table& table = *source->table;
     if (std::ranges::count(result_.source_table_ids, table.id) != 1) continue;

@@ -8,7 +8,18 @@ namespace twinleaf::aggregator {
 namespace {
 
 using ::testing::HasSubstr;
-using AccountTest = ServerFixture;
+
+class AccountTest : public ServerFixture {
+ protected:
+  // Clients still reach `aggregator`.
+  void SetIsolated(const simulation::SimulatedNode& aggregator, bool is_blocked) {
+    for (const simulation::SimulatedNode& node : aggregators_.cluster().nodes()) {
+      if (&node == &aggregator) continue;
+      simulator_.fabric().SetBlocked(aggregator.name(), node.name(), is_blocked);
+      simulator_.fabric().SetBlocked(node.name(), aggregator.name(), is_blocked);
+    }
+  }
+};
 
 TEST_F(AccountTest, ConnectionOfADroppedAccountDoesNotBecomeANewOne) {
   const auto create_account = [&] {
@@ -211,13 +222,6 @@ TEST_F(AccountTest, LoginNeedsAPartitionOrTheVotersExceptForAdministrators) {
 TEST_F(AccountTest, RestartedAggregatorGivesAnObsoleteAdministratorNoPrivilege) {
   simulation::SimulatedCluster& cluster = aggregators_.cluster();
   simulation::SimulatedNode& aggregator = cluster.GetAggregator(1);
-  const auto set_isolated = [&](bool is_blocked) {
-    for (const simulation::SimulatedNode& node : cluster.nodes()) {
-      if (&node == &aggregator) continue;
-      simulator_.fabric().SetBlocked(aggregator.name(), node.name(), is_blocked);
-      simulator_.fabric().SetBlocked(node.name(), aggregator.name(), is_blocked);
-    }
-  };
   for (const char* change :
        {"ALTER USER owner IDENTIFIED BY 'new'", "ALTER USER owner ACCOUNT LOCK", "DROP USER owner",
         "REVOKE ALL ON *.* FROM owner"}) {
@@ -229,7 +233,7 @@ TEST_F(AccountTest, RestartedAggregatorGivesAnObsoleteAdministratorNoPrivilege) 
     simulator_.RunFor(std::chrono::seconds(1));
     aggregator.Kill();
     ASSERT_EQ(Query(change), "OK");
-    set_isolated(true);
+    SetIsolated(aggregator, true);
     cluster.StartNode(aggregator);
     simulator_.RunFor(std::chrono::seconds(1));
     const auto root = ConnectAs(1, "root");
@@ -240,7 +244,7 @@ TEST_F(AccountTest, RestartedAggregatorGivesAnObsoleteAdministratorNoPrivilege) 
       owners.push_back(ConnectAs(1, "owner"));
       owners.back()->SendQuery(text);
     }
-    set_isolated(false);
+    SetIsolated(aggregator, false);
     for (const auto& owner : owners)
       EXPECT_THAT(owner->ReadAnswer(), ::testing::StartsWith("ERROR")) << change;
     simulator_.RunFor(std::chrono::seconds(5));
@@ -249,6 +253,34 @@ TEST_F(AccountTest, RestartedAggregatorGivesAnObsoleteAdministratorNoPrivilege) 
     }
     EXPECT_EQ(root->Query("SELECT COUNT(*) FROM items"), "0");
   }
+}
+
+TEST_F(AccountTest, ObsoleteAdministratorReadsNoDefinitionsOrGrants) {
+  simulation::SimulatedCluster& cluster = aggregators_.cluster();
+  simulation::SimulatedNode& aggregator = cluster.GetAggregator(1);
+  ASSERT_EQ(Query("CREATE USER owner IDENTIFIED BY 'password'"), "OK");
+  ASSERT_EQ(Query("GRANT ALL ON *.* TO owner WITH GRANT OPTION"), "OK");
+  ASSERT_EQ(Query("SET GLOBAL auto_master_election = OFF"), "OK");
+  simulator_.RunFor(std::chrono::seconds(1));
+  aggregator.Kill();
+  ASSERT_EQ(Query("ALTER USER owner IDENTIFIED BY 'new'"), "OK");
+  SetIsolated(aggregator, true);
+  cluster.StartNode(aggregator);
+  simulator_.RunFor(std::chrono::seconds(1));
+  constexpr char kColumnCount[] =
+      "SELECT COUNT(*) FROM information_schema.columns WHERE table_name = 'items'";
+  const auto grant_reader = ConnectAs(1, "owner");
+  const auto table_reader = ConnectAs(1, "owner");
+  const auto column_reader = ConnectAs(1, "owner");
+  const auto preparer = ConnectAs(1, "owner");
+  EXPECT_THAT(grant_reader->Query("SHOW GRANTS FOR root"), IsError(1213));
+
+  SetIsolated(aggregator, false);
+  simulator_.RunFor(std::chrono::seconds(5));
+  EXPECT_THAT(preparer->Query("PREPARE s FROM 'SELECT name FROM items'"), IsError(1142));
+  EXPECT_THAT(grant_reader->Query("SHOW GRANTS FOR root"), IsError(1227));
+  EXPECT_THAT(table_reader->Query("SHOW CREATE TABLE items"), IsError(1049));
+  EXPECT_EQ(column_reader->Query(kColumnCount), "0");
 }
 
 TEST_F(AccountTest, PartitionedAggregatorGivesADroppedAccountNoPrivilege) {
