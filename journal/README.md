@@ -215,6 +215,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [IDENTIFIED WITH left the old password valid](bugs/fixed/clients/identified-with-keeps-password.md)
 - [A driver committed half of a transaction after an error of COM_STMT_PREPARE](bugs/fixed/clients/ignored-prepare-error-cuts-transaction.md)
 - [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
+- [A DELETE with a join needed no SELECT on its target](bugs/fixed/clients/joined-delete-needs-no-select.md)
 - [A definer that was created after its view needed exactly the view's host](bugs/fixed/clients/later-definer-needed-exact-host.md)
 - [A latin1 client could not log in with a non-ASCII name or password](bugs/fixed/clients/latin1-credentials.md)
 - [A latin1 dump did not load if a name was not ASCII](bugs/fixed/clients/latin1-dump-with-non-ascii-name.md)
@@ -225,6 +226,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [LOCK TABLES locked nothing](bugs/fixed/clients/lock-tables-locked-nothing.md)
 - [After an error of long data, a prepared statement stored a DOUBLE as an integer](bugs/fixed/clients/long-data-error-loses-parameter-types.md)
 - [Settings for the next transaction applied to later ones](bugs/fixed/clients/next-transaction-settings.md)
+- [An obsolete administrator read all definitions and grants](bugs/fixed/clients/obsolete-administrator-reads-definitions.md)
 - [A DATETIME parameter lost its UTC offset](bugs/fixed/clients/parameter-utc-offset.md)
 - [Preparing a valid statement ended the aggregator](bugs/fixed/clients/prepare-crashes-aggregator.md)
 - [Error 1213 of a prepare kept the transaction open](bugs/fixed/clients/prepare-error-keeps-transaction.md)
@@ -279,6 +281,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A removed aggregator read from a demoted primary](bugs/fixed/control-plane/removed-aggregator-stale-read.md)
 - [A removed leaf replaced a new machine with its name](bugs/fixed/control-plane/removed-leaf-replaces-successor.md)
 - [Removed leaves joined again and took partitions](bugs/fixed/control-plane/removed-leaves-rejoin.md)
+- [A replaced leaf formed an empty pair with the former spare](bugs/fixed/control-plane/replaced-leaf-forms-empty-pair.md)
 - [A leaf with a slow link or slow disk reads was not demoted](bugs/fixed/control-plane/slow-links-and-reads.md)
 - [A spare left both copies in one zone](bugs/fixed/control-plane/spare-keeps-pair-in-one-zone.md)
 - [An aggregator applied a dropped check or a replaced view](bugs/fixed/control-plane/stale-aggregator-constraints.md)
@@ -355,6 +358,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Overlapping loads or schema changes starved a backup](bugs/fixed/operations/backup-starved-by-jobs.md)
 - [Blocked log output stopped a node](bugs/fixed/operations/blocked-log-output.md)
 - [A blocked cluster command never returned while any table changed](bugs/fixed/operations/blocked-move-never-warns.md)
+- [The statement after a forced election got error 1213](bugs/fixed/operations/command-fails-after-forced-election.md)
 - [twinleaf.toml was not read as TOML](bugs/fixed/operations/configuration-is-not-toml.md)
 - [A pause ended the drain delay](bugs/fixed/operations/drain-delay-after-pause.md)
 - [The drain timeout did not end some transactions](bugs/fixed/operations/drain-timeout-ignored.md)
