@@ -148,6 +148,8 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   std::string GetPeerAddress() const override { return stream_->GetPeerAddress(); }
 
+  const SSL* ssl() const { return ssl_.get(); }
+
  private:
   // `stream_` resumes only once the handler has had the decrypted input, which bounds that input.
   bool HasWithheldInput() const override { return is_transport_paused_; }
@@ -332,6 +334,12 @@ std::unique_ptr<Stream> TlsContext::WrapStream(std::unique_ptr<Stream> stream, R
   lock.unlock();
   return std::make_unique<TlsStream>(std::move(credentials), std::move(stream), role,
                                      key_usage_limit_, loop, handshake_queue);
+}
+
+TlsParameters GetTlsParameters(const Stream& stream) {
+  const auto* tls_stream = dynamic_cast<const TlsStream*>(&stream);
+  if (tls_stream == nullptr || !SSL_is_init_finished(tls_stream->ssl())) return {};
+  return {SSL_get_version(tls_stream->ssl()), SSL_get_cipher_name(tls_stream->ssl())};
 }
 
 }  // namespace twinleaf::io

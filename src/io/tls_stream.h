@@ -51,6 +51,14 @@ class TlsContext {
   uint64_t key_usage_limit_ = uint64_t{64} << 30;
 };
 
+// OpenSSL's names, which have static storage.
+struct TlsParameters {
+  const char* version = "";
+  const char* cipher = "";
+};
+// The names are empty unless `stream` is a result of WrapStream() that has ended its handshake.
+TlsParameters GetTlsParameters(const Stream& stream);
+
 }  // namespace twinleaf::io
 
 #endif  // TWINLEAF_IO_TLS_STREAM_H_

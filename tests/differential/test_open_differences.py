@@ -44,11 +44,6 @@ CASES = [
         "INSERT INTO t VALUES (1, 'Oak')",
         "CHECKSUM TABLE t",
     ),
-    make_case(
-        "ssl-version",
-        known_bug("journal/bugs/open/ssl-version-is-missing.md"),
-        "SHOW STATUS LIKE 'Ssl_version'",
-    ),
 ]
 
 

@@ -82,6 +82,7 @@ class ClientChannel final : public io::StreamHandler {
   // Grows with each event that ends a wait, so an unchanged value means a stalled client.
   uint32_t progress_count() const { return progress_count_; }
   std::string GetPeerAddress() const { return stream_->GetPeerAddress(); }
+  io::TlsParameters GetTlsParameters() const { return io::GetTlsParameters(*stream_); }
 
   size_t HandleInput(std::string_view input) override;
   void HandleOutputDrained() override;

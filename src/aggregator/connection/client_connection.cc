@@ -297,7 +297,8 @@ StatusOr<mysql::LoginRequest> ClientConnection::ReadHandshakeResponse() {
 void ClientConnection::LogIn(const StatusOr<mysql::LoginRequest>& request) {
   Identity identity{.connection_id = id_,
                     .client_host = GetHost(channel_.GetPeerAddress()),
-                    .uses_tls = (capabilities_ & mysql::capability::kTls) != 0};
+                    .uses_tls = (capabilities_ & mysql::capability::kTls) != 0,
+                    .tls_parameters = channel_.GetTlsParameters()};
   Status status = request.status();
   if (status.ok() && !session_) status = thread_->connection_memory().CheckConnections();
   if (status.ok()) status = Authenticate(*request, nonce_, *thread_, channel_, &identity);

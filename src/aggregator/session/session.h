@@ -18,6 +18,7 @@
 #include "aggregator/statements/statement_compiler.h"
 #include "expression/evaluation_context.h"
 #include "io/fiber.h"
+#include "io/tls_stream.h"
 #include "planner/planner.h"
 
 namespace twinleaf::ddl {
@@ -34,6 +35,7 @@ struct Identity {
   uint64_t account_id = 0;
   std::string client_host;
   bool uses_tls = false;
+  io::TlsParameters tls_parameters;
   // Until Session::ConfirmAccount() has succeeded, what the login has accepted.
   std::optional<std::string> unconfirmed_credentials;
   // mysqldump takes any error of SHOW TABLES for an empty database, and exits with 0. So its

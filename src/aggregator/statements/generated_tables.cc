@@ -40,7 +40,11 @@ std::vector<Row> ListStatus(const Session& session) {
       {"Uptime", session.thread().GetUptimeSeconds()}};
   std::vector<Row> rows;
   for (const auto& [name, value] : counters)
-    rows.push_back({Value::String(name), Value::Uint(value)});
+    rows.push_back({Value::String(name), Value::String(std::to_string(value))});
+  const io::TlsParameters& tls = session.identity().tls_parameters;
+  rows.push_back({Value::String("Ssl_cipher"), Value::String(tls.cipher)});
+  rows.push_back({Value::String("Ssl_version"), Value::String(tls.version)});
+  std::ranges::sort(rows, {}, [](const Row& row) { return row[0].GetString(); });
   return rows;
 }
 

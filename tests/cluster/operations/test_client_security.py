@@ -112,6 +112,9 @@ def test_required_tls(node_directory):
         text = "x" * 3_000_000
         with connect(**tls) as connection:
             assert query(connection, "SELECT %s AS a", [text]) == [(text,)]
+            status = dict(query(connection, "SHOW STATUS LIKE 'Ssl%'"))
+            assert status["Ssl_version"] == "TLSv1.3"
+            assert status["Ssl_cipher"].startswith("TLS_")
         for program in ("mysql", "mariadb"):
             options = f"--no-defaults -h{HOST} -P{MYSQL_PORT} -uroot --ssl-ca=certificate.pem"
             output = run_program(
