@@ -42,7 +42,8 @@ def generate_boolean_search(generator, depth=0):
 
 def convert_phrase_to_lower_case(phrase):
     """In a binary collation, MySQL finds no phrase of several words that has a capital letter."""
-    return phrase[0].lower() if " " in phrase[0] else phrase[0]
+    is_proximity_search = not phrase[0].endswith('"')
+    return phrase[0].lower() if " " in phrase[0] and not is_proximity_search else phrase[0]
 
 
 def create_documents(port, collation, rows, is_mysql):
@@ -92,7 +93,7 @@ def test_searches_equal_those_of_mysql(suffix, mysql_port, cluster):
         is_boolean = index % 3 != 0
         search = generate_boolean_search(generator) if is_boolean else generate_text(generator, 4)
         if suffix == "bin":
-            search = re.sub(r'"[^"]*"', convert_phrase_to_lower_case, search)
+            search = re.sub(r'"[^"]*"(?: @4)?', convert_phrase_to_lower_case, search)
         literal = search.replace("'", "''")
         match = f"MATCH (a, b) AGAINST ('{literal}'{' IN BOOLEAN MODE' * is_boolean})"
         statements.append(f"SELECT id, ROUND({match}, 4) FROM d WHERE {match}")
