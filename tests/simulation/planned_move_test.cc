@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <optional>
 
@@ -91,6 +93,15 @@ TEST_F(PlannedMoveTest, StoppingLeafWaitsForATransaction) {
   leaf.RequestStop();
   EXPECT_EQ(WaitForResult(), OkStatus());
   EXPECT_TRUE(WaitForExit(leaf, 2s));
+}
+
+// An expected failure: journal/bugs/open/planned-moves-fail-statements.md.
+TEST_F(PlannedMoveTest, TransactionOutlastsTheStopOfItsLeaf) {
+  StartCluster();
+  StartTransaction(Kind::kPut, 80s).RequestStop();
+  const Status status = WaitForResult();
+  const int error_number = status.ok() ? 0 : GetErrorCode(status).number;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, 0), "1213");
 }
 
 TEST_F(PlannedMoveTest, StoppingLeafWaitsForASnapshotAndIsNotReplacedMeanwhile) {

@@ -7,8 +7,9 @@ reading the code, these remain:
 
 - The log that a leaf thread writes during one load, restore or numbering exceeds an eighth of its free disk space.
 - A commit cannot read an old row that its branch has not kept, as after a failover of a prepared transaction.
-- The thread that indexes the files falls behind the retained logs.
+- The thread that indexes the files falls behind the retained logs, or restarts at a file whose records are no longer retained.
+  In the simulator, a burst of 24 MB with a retention of 4 MiB ended the log in five of eight runs, without any fault.
 
 **Cause.** Positions are computed only forward from the last stored file, so nothing after a missing record has a number.
 
-**Test.** No test shows this bug yet.
+**Test.** `BinaryLogGapTest.NewSnapshotGetsAPositionAfterAGap` is expected to fail. It shows the third cause.

@@ -8,4 +8,4 @@ reads on the healthy pair still failed, because "a row belongs to a prepared tra
 **Cause,** from reading the code. Only the coordinator withdraws votes, and a job's coordinator runs on the primary of its
 partition. So the loss of a pair is also the loss of that coordinator.
 
-**Test.** No test shows this bug yet.
+**Test.** `LostPairJobTest.ChildrenOfExpiringRowsStayReadable` is expected to fail.

@@ -8,4 +8,4 @@ killed, all five got error 1213 for their next read.
 **Cause,** from reading the code. On a replica, `GetWriteSet` returns nothing for a commit with parts, so `PartitionHistory`
 drops the states from that timestamp on.
 
-**Test.** No test shows this bug yet.
+**Test.** `SpilledClockSnapshotTest.SnapshotThatBeginsDuringALargeCommitSurvivesAFailover` is expected to fail.

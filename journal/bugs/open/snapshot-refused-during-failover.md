@@ -26,4 +26,4 @@ a write that preceded it, as it can in the second. Only waiting at the pin avoid
 
 **Cost:** One more round for a snapshot that meets a failure. A silent coordinator delays snapshots once, by 150 ms.
 
-**Tests:** `PartialSnapshotTest` and `MissingClockTest`.
+**Tests:** `PartialSnapshotTest` and `MissingClockTest`, whose `LaterVoteOfTheMissingLeafNeedsNoCoordinator` is expected to fail.

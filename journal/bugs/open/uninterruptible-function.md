@@ -24,8 +24,8 @@ callback now skips them. ICU also gave other results for some patterns with `\b`
 those read it whole. Of 286,073 random patterns without them, none then differed in ICU between a whole text and chunks
 of 8 units; 163 did before. `test_pattern_has_the_same_result_in_a_long_text` shows both.
 
-**Open.** By reading, a repeated lookahead in a pattern with `\b`, `\B` or `\R` again polls only every 10,000 steps, as
-in the releases. No test shows it.
+**Open.** A repeated lookahead in a pattern with `\b`, `\B` or `\R` again polls only every 10,000 steps, as in the releases.
+`test_timeout_ends_a_repeated_lookahead_before_a_word_boundary` is expected to fail.
 
 By reading, a default that the repair after `FORCE` computes again does not poll. Nothing can cancel that repair anyway.
 

@@ -8,6 +8,7 @@ import pytest
 
 from tests.cluster.binary_log.replica import get_position, list_gtid_numbers, read_log
 from tests.cluster.harness import query, wait_until
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 DECODED_ROWS = ("--verbose", "--base64-output=DECODE-ROWS")
 # Of Debezium, Maxwell and mysql-binlog-connector-java, with the last value of the first row.
@@ -71,6 +72,19 @@ def test_log_continues_a_snapshot_with_counters_in_order(cluster, connection, da
     values = re.findall(r"@2=(\d+)", read_since(cluster, position, *DECODED_ROWS))
     assert [int(value) for value in values[0::2]] == list(range(snapshot_count, 360))
     assert [int(value) for value in values[1::2]] == list(range(snapshot_count + 1, 361))
+
+
+@known_bug("journal/bugs/open/sql-log-bin-has-no-effect.md")
+def test_log_omits_the_writes_of_a_session_without_sql_log_bin(cluster, connection):
+    query(connection, "CREATE TABLE t (name VARCHAR(9) PRIMARY KEY)")
+    position = get_position(connection)
+    query(connection, "SET sql_log_bin = 0")
+    query(connection, "INSERT INTO t VALUES ('omitted')")
+    query(connection, "SET sql_log_bin = 1")
+    query(connection, "INSERT INTO t VALUES ('logged')")
+    text = read_since(cluster, position, *DECODED_ROWS)
+    assert "@1='logged'" in text
+    assert_known_bug_fixed("@1='omitted'" not in text, "the log has the row of sql_log_bin = 0")
 
 
 def test_aggregators_serve_the_same_files(cluster, connection, tmp_path):

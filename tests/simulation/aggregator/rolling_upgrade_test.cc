@@ -1,6 +1,7 @@
 // Clusters whose nodes run two releases. The later release is this build with one more version.
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <string>
 
@@ -160,6 +161,14 @@ TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedValuesAgainExceptLoc
   EXPECT_EQ(Query("SELECT table_name, state FROM information_schema.schema_jobs WHERE operation = "
                   "'UPGRADE GENERATED VALUES'"),
             "t,succeeded");
+}
+
+// An expected failure: journal/bugs/open/old-release-cannot-alter-table-with-new-index.md.
+TEST_F(UnfinalizedClusterTest, AnIndexThatTheOldReleaseRejectsNeedsFinalization) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, note TEXT)");
+  const std::string answer = Query("ALTER TABLE t ADD KEY ((LEFT(note, 5)))");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::StartsWith("ERROR")), "\"OK");
 }
 
 TEST_F(RollingUpgradeTest, OnlyFinalizationRaisesTheVersion) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -542,6 +543,24 @@ TEST_F(SpilledClockSnapshotTest, SnapshotHasALargeCommitThatIsAppliedAfterALater
   cluster.ReleaseMessages(kWriter, kLeaves[1]);
   RunFor(10s);
   EXPECT_EQ(Describe(reader.Run({Get(1, "b"), Get(1, "k1")})), "b=0 k1=" + value);
+}
+
+// An expected failure: journal/bugs/open/snapshot-lost-after-large-commit.md.
+TEST_F(SpilledClockSnapshotTest, SnapshotThatBeginsDuringALargeCommitSurvivesAFailover) {
+  const std::string value(1000, 'x');
+  cluster.HoldMessages(kWriter, kLeaves[1], MessageType::kResolve);
+  ASSERT_EQ(Describe(writer.Run(
+                {Put(0, "a", "1"), Put(1, "k1", value), Put(1, "k2", value), Put(1, "k3", value)})),
+            "");
+  ASSERT_EQ(BeginWithRead({Get(0, "a")}), "a=1");
+  ASSERT_EQ(Describe(ScriptedClient(&cluster, 0).Run({Put(1, "b", "1")})), "");
+  cluster.ReleaseMessages(kWriter, kLeaves[1]);
+  RunFor(2s);
+  ASSERT_EQ(Describe(reader.Run({Get(1, "b")})), "b=0");
+  cluster.Kill(kLeaves[1]);
+  cluster.FailOver(1, 0, PendingRecords::kKept);
+  const std::string rows = Describe(reader.Run({Get(1, "b")}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, "b=0"), "error 1213");
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -341,6 +342,18 @@ TEST_F(MissingClockTest, LaterVoteOfTheMissingLeafCausesNoError) {
   cluster.ReleaseMessages(kWriter, kLeaves[2]);
   EXPECT_EQ(Describe(writer.Wait(write)), "");
   EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "");
+}
+
+// An expected failure: journal/bugs/open/snapshot-refused-during-failover.md.
+TEST_F(MissingClockTest, LaterVoteOfTheMissingLeafNeedsNoCoordinator) {
+  const auto write = StartCommit(2);
+  cluster.SetPaused(kWriter, true);
+  TakeSnapshot();
+  cluster.SetPaused(kWriter, false);
+  cluster.ReleaseMessages(kWriter, kLeaves[2]);
+  ASSERT_EQ(Describe(writer.Wait(write)), "");
+  const std::string rows = Describe(reader.Run({Get(0, "a")}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, ""), "error 1213");
 }
 
 TEST_F(MissingClockTest, LaterVoteOfAPinnedLeafNeedsNoCoordinator) {
