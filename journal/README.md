@@ -121,12 +121,15 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some checks of accounts are missing (open)](bugs/open/account-checks-differ-from-mysql.md)
 - [ALTER TABLE converts BIT to other text than MySQL (open)](bugs/open/alter-converts-bits-to-digits.md)
 - [ALTER TABLE rounds values that MySQL keeps (open)](bugs/open/alter-rounds-doubles.md)
+- [ALTER TABLE runs two statements that MySQL refuses (open)](bugs/open/alter-table-lacks-two-errors.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
+- [Table definitions and the variables of loads use the default collation (open)](bugs/open/definitions-and-loads-use-default-collation.md)
+- [A dump can have constraints that MySQL refuses (open)](bugs/open/dump-has-constraints-that-mysql-refuses.md)
 - [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
@@ -138,6 +141,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
 - [A newer dump makes a channel skip the rows of tables that were empty (open)](bugs/open/newer-dump-skips-rows-of-empty-tables.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
+- [Release 0.4.0 cannot alter a table with an index that only 0.4.1 accepts (open)](bugs/open/old-release-cannot-alter-table-with-new-index.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
@@ -153,7 +157,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
 - [A failover ends the snapshots that began during a large commit (open)](bugs/open/snapshot-lost-after-large-commit.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
-- [The status variable Ssl_version is missing (open)](bugs/open/ssl-version-is-missing.md)
+- [The binary log ignores sql_log_bin (open)](bugs/open/sql-log-bin-has-no-effect.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A reader of the binary log takes an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [An undo statement changes the type of a JSON `TIMESTAMP` outside the range in UTC (open)](bugs/open/undo-changes-type-of-json-timestamp.md)
@@ -246,6 +250,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [REVOKE left grants in place](bugs/fixed/clients/revoke-keeps-grants.md)
 - [Hints and session settings differed from MySQL](bugs/fixed/clients/session-settings.md)
 - [SHOW CREATE ignored ANSI_QUOTES](bugs/fixed/clients/show-create-ansi-quotes.md)
+- [The status variable Ssl_version was missing](bugs/fixed/clients/ssl-version-is-missing.md)
 - [SET_VAR hints were ignored](bugs/fixed/clients/statement-variable-scope.md)
 - [STOP REPLICA ignored the active roles](bugs/fixed/clients/stop-replica-ignores-active-role.md)
 - [Accounts of one test module changed the results of another](bugs/fixed/clients/tests-share-accounts.md)
