@@ -70,8 +70,14 @@ Status DuplicateEntry::ConvertToStatus() const {
 std::optional<DuplicateEntry> DuplicateEntry::FromStatus(const Status& status) {
   if (!HasErrorCode(status, errors::kDuplicateRunEntry)) return std::nullopt;
   ByteReader reader(GetMessage(status));
-  return DuplicateEntry{reader.ReadVarint(), std::string(reader.ReadString()),
-                        std::string(reader.ReadString())};
+  // A message has a size limit. A truncated one gives an empty value, and a prefix of the key.
+  DuplicateEntry entry;
+  entry.run_id = reader.ReadVarint();
+  const uint64_t key_size = reader.ReadVarint();
+  entry.key = reader.remaining().substr(0, key_size);
+  reader.ReadRaw(key_size);
+  entry.value = reader.ReadString();
+  return entry;
 }
 
 void RunWriter::AddEntry(std::string_view key, std::string_view value) {

@@ -306,10 +306,15 @@ std::optional<KeyViolation> FindKeyViolation(const access::DuplicateEntry& dupli
                                              const catalog::Table& table) {
   for (const catalog::Index& index : table.indexes) {
     if (!duplicate.key.starts_with(MakeKeyPrefix(index.id))) continue;
+    // A key that need not be unique ends with the primary key, so that one is repeated.
+    if (duplicate.value.empty()) {  // The value was too long for the report.
+      const catalog::Index& violated = index.is_unique ? index : table.GetPrimaryIndex();
+      return KeyViolation{&violated, fmt::format("Duplicate entry '...' for key '{}.{}'",
+                                                 table.name, violated.name)};
+    }
     const IndexCodec codec(table, index);
     Row row;
     if (!codec.DecodeValue(duplicate.value, &row).ok()) break;
-    // A key that need not be unique ends with the primary key, so that one is repeated.
     const catalog::Index& violated = codec.HasUniqueKey(row) ? index : table.GetPrimaryIndex();
     return KeyViolation{&violated, IndexCodec(table, violated).FormatDuplicateMessage(row)};
   }

@@ -109,6 +109,14 @@ def test_duplicate_in_the_last_line_loads_nothing(cluster, database, tmp_path):
         query(load.observer, "INSERT INTO t (line) VALUES (5)")
 
 
+def test_duplicate_of_a_long_row_names_its_index(cluster, database, connection, tmp_path):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, body TEXT)")
+    text = "".join(f"{row_id}\t{'x' * 20_000}\n" for row_id in [*range(2000), 5])
+    with pytest.raises(pymysql.IntegrityError, match=r"for key 't\.PRIMARY' \(while loading lines"):
+        load_text(cluster, database, tmp_path, text, clauses="")
+    assert query(connection, "SELECT COUNT(*) FROM t") == [(0,)]
+
+
 def test_concurrent_insert_is_kept(cluster, database, tmp_path):
     with StreamedLoad(cluster, database, tmp_path) as load:
         query(load.observer, "INSERT INTO t (line) VALUES (-1)")
