@@ -49,6 +49,14 @@ TEST_F(SpillingTest, LargeCommonTableWithTiedRowsRunsOnce) {
                   "SUM(id + CRC32(note)) = (SELECT SUM(id + CRC32(note)) FROM r) FROM r"),
             "1500,1");
   EXPECT_GT(CountCreatedFiles(), file_count);
+
+  // These rows come from no leaf, so only the common table can create a file.
+  const size_t later_file_count = CountCreatedFiles();
+  EXPECT_EQ(Query("WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 950), "
+                  "r AS (SELECT REPEAT(MD5(i), 300) AS note FROM n LIMIT 900) SELECT COUNT(*), "
+                  "SUM(CRC32(note)) = (SELECT SUM(CRC32(note)) FROM r) FROM r"),
+            "900,1");
+  EXPECT_GT(CountCreatedFiles(), later_file_count);
 }
 
 TEST_F(SpillingTest, QueriesHaveTheSameAnswersAsInMemory) {
