@@ -163,6 +163,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An undo statement changes the type of a JSON `TIMESTAMP` outside the range in UTC (open)](bugs/open/undo-changes-type-of-json-timestamp.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
 - [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
+- [Writes of several rows of 5 MB exceed the memory of a small leaf (open)](bugs/open/writes-of-large-rows-exceed-memory.md)
 
 ## Fixed bugs: archive
 
@@ -208,6 +209,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [mysqldump --all-databases wrote an empty dump](bugs/fixed/clients/dump-of-all-databases-was-empty.md)
 - [MySQL refused some definitions of a dump](bugs/fixed/clients/dump-refused-by-mysql.md)
 - [A dump with unusual names did not load](bugs/fixed/clients/dump-replaces-names-of-columns.md)
+- [A large load reported a repeated key in a long row as a malformed message](bugs/fixed/clients/duplicate-of-long-loaded-row.md)
 - [Error messages contained raw bytes](bugs/fixed/clients/error-messages-have-raw-bytes.md)
 - [Errors of a view named the objects under it](bugs/fixed/clients/errors-of-views-name-hidden-objects.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)

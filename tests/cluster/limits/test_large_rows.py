@@ -4,10 +4,14 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.cluster.harness import query, wait_until, write_with_retries
+from tests.cluster.harness import RETRYABLE_ERROR, query, wait_until, write_with_retries
+from tests.cluster.limits.test_function_limits import OUT_OF_MEMORY
+from tests.cluster.recovery.test_multiple_failures import get_error_number
+from tests.faults.heavy_clients import measure_peak_memory
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 MEBIBYTE = 1 << 20
+OVERLOAD_ERRORS = (OUT_OF_MEMORY, RETRYABLE_ERROR)
 CREATE_TABLE = "CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB)"
 SUMMARY = "SELECT COUNT(*), SUM(LENGTH(body)) FROM {}.t"
 
@@ -90,3 +94,35 @@ def test_job_holds_a_large_row_no_longer_than_a_batch(start_cluster):
     assert_known_bug_fixed(
         max(durations) < durations[0] + 0.3, f"a client waited {max(durations)} s"
     )
+
+
+def start_small_cluster_with_large_rows(start_cluster, row_count):
+    """Returns a cluster with 128 MiB for each node, whose table d.t has rows of 5 MB."""
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=8, memory_limit="128MiB")
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE d")
+        query(connection, "CREATE TABLE d.t (id INT PRIMARY KEY, slug INT UNIQUE, body LONGBLOB)")
+        for row_id in range(row_count):
+            values = f"{row_id}, {row_id}, REPEAT('x', 5000000)"
+            sql = f"REPLACE INTO d.t VALUES ({values})"
+            wait_until(
+                lambda sql=sql: get_error_number(connection, sql, OVERLOAD_ERRORS) == 0,
+                "the leaves to accept a row",
+            )
+    return cluster
+
+
+@known_bug("journal/bugs/open/writes-of-large-rows-exceed-memory.md", is_deterministic=False)
+def test_update_of_several_large_rows_fits_in_the_budget(start_cluster):
+    with start_small_cluster_with_large_rows(start_cluster, 12).connect() as connection:
+        update = "UPDATE d.t SET slug = slug + 100"
+        number = get_error_number(connection, update, OVERLOAD_ERRORS)
+    assert_known_bug_fixed(number == 0, f"the UPDATE gets error {number}")
+
+
+@known_bug("journal/bugs/open/writes-of-large-rows-exceed-memory.md", is_deterministic=False)
+def test_deletion_of_large_rows_keeps_the_leaves_within_their_limit(start_cluster):
+    cluster = start_small_cluster_with_large_rows(start_cluster, 30)
+    with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
+        get_error_number(connection, "DELETE FROM d.t", OVERLOAD_ERRORS)
+    assert_known_bug_fixed(max(peaks.values()) <= 1, f"the peaks are {peaks} of the limit")
