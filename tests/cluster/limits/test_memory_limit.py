@@ -43,11 +43,13 @@ def create_documents(connection, row_count, body_size):
 
 
 @pytest.mark.parametrize(("column_count", "value_size"), [(200, 1_000_000), (4000, 32_000)])
-def test_wide_json_table_is_refused_at_the_budget(shop, column_count, value_size):
+def test_wide_json_table_is_refused_at_the_budget(small_cluster, shop, column_count, value_size):
     query(shop, f"SET @document = JSON_ARRAY(REPEAT('x', {value_size}))")
     columns = ", ".join(f"c{index} JSON PATH '$'" for index in range(column_count))
     statement = f"SELECT COUNT(c1) FROM JSON_TABLE(@document, '$' COLUMNS ({columns})) j"
-    assert get_error_number(shop, statement, [OUT_OF_MEMORY]) == OUT_OF_MEMORY
+    with measure_peak_memory(small_cluster) as peaks:
+        assert get_error_number(shop, statement, [OUT_OF_MEMORY]) == OUT_OF_MEMORY
+    assert peaks["aggregator-0"] <= 1, peaks
 
 
 def test_temporary_tables_count_the_members_of_their_types(shop):
