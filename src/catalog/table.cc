@@ -395,6 +395,7 @@ std::string EncodeTable(const Table& table) {
         settings->statement_time.time_since_epoch().count());
     stored_settings.set_refuses_zero_dates(settings->refuses_zero_dates);
     stored_settings.set_refuses_zero_date_parts(settings->refuses_zero_date_parts);
+    stored_settings.set_adjusts_invalid_values(settings->adjusts_invalid_values);
   }
   return SerializeEntry(output);
 }
@@ -439,7 +440,8 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
     const stored::ChangeSettings& settings = input.change_settings();
     TL_ASSIGN_OR_RETURN(const TimeZone time_zone, TimeZone::Find(settings.time_zone()));
     table->change_settings = {time_zone, WallTime(Duration(settings.statement_time_nanoseconds())),
-                              settings.refuses_zero_dates(), settings.refuses_zero_date_parts()};
+                              settings.refuses_zero_dates(), settings.refuses_zero_date_parts(),
+                              settings.adjusts_invalid_values()};
   }
   if (!HasValidPositions(*table)) {
     return MakeError(errors::kCorruption, "Table '{}' has an invalid key definition", table->name);

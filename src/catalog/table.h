@@ -199,6 +199,7 @@ struct ChangeSettings {
   WallTime statement_time;
   bool refuses_zero_dates = false;
   bool refuses_zero_date_parts = false;
+  bool adjusts_invalid_values = false;  // As INSERT IGNORE does.
 };
 
 // What a version replaces, if that keeps it from being used beside the previous version. The job

@@ -117,6 +117,8 @@ class Alteration {
   void RecomputeGeneratedColumns(const std::vector<uint32_t>& positions) {
     for (const uint32_t position : positions) recomputed_ids_.insert(table_.columns[position].id);
     table_.has_current_generated_values = true;
+    // The definitions stay, so the job must accept each row that IGNORE or a lenient sql_mode does.
+    transition_.adjusts_invalid_values = true;
   }
 
   Status Plan() {

@@ -178,11 +178,13 @@ Step& AddEmptinessCheck(const Status& failure, Job& job) {
   return step;
 }
 
-catalog::ChangeSettings MakeChangeSettings(ChangeBuilder& builder) {
+catalog::ChangeSettings MakeChangeSettings(const TableTransition& transition,
+                                           ChangeBuilder& builder) {
   const SessionContext& session = builder.session();
   const bool is_strict = session.plan_settings.is_strict;
   return {session.time_zone, builder.evaluation().statement_time,
-          is_strict && !session.allow_zero_dates, is_strict && !session.allow_zero_date_parts};
+          is_strict && !session.allow_zero_dates, is_strict && !session.allow_zero_date_parts,
+          transition.adjusts_invalid_values};
 }
 
 // The versions, of which those that would change nothing are skipped:
@@ -201,7 +203,7 @@ class TransitionPlanner {
         new_(transition.new_table),
         builder_(builder),
         job_(builder.job()),
-        settings_(MakeChangeSettings(builder)),
+        settings_(MakeChangeSettings(transition, builder)),
         revalidation_(PlanRevalidation(transition, builder.catalog(),
                                        builder.session().foreign_key_checks)) {}
 

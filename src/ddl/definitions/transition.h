@@ -48,6 +48,8 @@ struct TableTransition {
   Status failure_unless_empty;
   // Set if a new sequence replaces that of the AUTO_INCREMENT column, and may start below it.
   bool restarts_sequence = false;
+  // See catalog::ChangeSettings. Needs cluster_version::kSafetyFixes.
+  bool adjusts_invalid_values = false;
   // The names of the constraints that only the new definition has.
   std::set<std::string> added_foreign_keys;
   std::set<std::string> added_checks;

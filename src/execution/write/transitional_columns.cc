@@ -177,7 +177,7 @@ expression::EvaluationContext MakeChangeContext(const catalog::Table& table, Wal
   expression::EvaluationContext context;
   context.time_zone = settings.time_zone;
   context.statement_time = settings.statement_time;
-  context.strict = true;
+  context.strict = !settings.adjusts_invalid_values;
   context.allow_zero_dates = !settings.refuses_zero_dates;
   context.allow_zero_date_parts = !settings.refuses_zero_date_parts;
   context.random_state = random_state;

@@ -15,6 +15,7 @@ from tests.cluster.operations.test_stored_formats import (
     open_archive,
 )
 from tests.conftest import FIRST_PORT
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ARCHIVE_PATH = ARCHIVE_DIRECTORY / "damaged-data/0.4.0.tar.xz"
 DAMAGE = """
@@ -67,6 +68,44 @@ def test_damaged_data_opens_and_generated_values_are_computed_again():
         query(connection, f"DELETE FROM messages WHERE {orphan_condition}")
         assert query(connection, "SELECT * FROM items") == [(1, "a", 1)]
         assert query(connection, "SELECT * FROM messages") == []
+
+
+def run_upgrade_job(connection, table_name):
+    """Finalizes the upgrade, and returns the final state and error of the job of `table_name`."""
+    query(connection, "FINALIZE UPGRADE")
+    ended_job = (
+        "SELECT state, error FROM information_schema.schema_jobs WHERE table_name = %s"
+        " AND operation = 'UPGRADE GENERATED VALUES' AND state IN ('succeeded', 'failed')"
+    )
+    return wait_until(lambda: query(connection, ended_job, [table_name]), "the upgrade job")[0]
+
+
+def test_upgrade_job_accepts_generated_values_that_ignore_has_adjusted():
+    with open_archive(ARCHIVE_PATH) as (cluster, _), cluster.connect(database="shop") as connection:
+        query(
+            connection,
+            "CREATE TABLE notes (id INT PRIMARY KEY, text VARCHAR(9), divisor INT,"
+            " prefix VARCHAR(2) AS (text), quotient INT AS (id / divisor),"
+            " number INT AS (text + 0), length INT AS (LENGTH(text)) NOT NULL)",
+        )
+        query(
+            connection,
+            "INSERT IGNORE INTO notes (id, text, divisor) VALUES (1, '12abc', 0), (2, NULL, 1)",
+        )
+        assert run_upgrade_job(connection, "notes") == ("succeeded", None)
+        rows = query(connection, "SELECT prefix, quotient, number, length FROM notes ORDER BY id")
+        assert rows == [("12", None, 12, 5), (None, 2, None, 0)]
+
+
+@known_bug("journal/bugs/open/upgrade-job-refuses-negative-difference.md")
+def test_upgrade_job_accepts_a_negative_difference_of_unsigned_columns():
+    with open_archive(ARCHIVE_PATH) as (cluster, _), cluster.connect(database="shop") as connection:
+        query(connection, "CREATE TABLE stock (count INT UNSIGNED, surplus INT AS (count - 3))")
+        query(connection, "SET sql_mode = 'NO_UNSIGNED_SUBTRACTION'")
+        query(connection, "INSERT INTO stock (count) VALUES (1)")
+        state, error = run_upgrade_job(connection, "stock")
+        assert query(connection, "SELECT surplus FROM stock") == [(-2,)]
+    assert_known_bug_fixed(state == "succeeded", f"the job failed: {error}")
 
 
 def give_two_tables_one_name(cluster, connection):

@@ -13,7 +13,7 @@ The job omits a column that depends on the writer's time zone or zero date setti
 omits columns of keys, which no job can generate again, and the inputs of both kinds. An update in place would write less, but a row whose key
 changes could pass it, and it would test no constraints.
 
-**Cost.** Each table with a generated column or an index on an expression is rewritten once. If a right value violates a constraint or does
-not fit, the job fails and the table keeps its values.
+**Cost.** Each table with a generated column or an index on an expression is rewritten once. If a right value violates a constraint,
+the job fails and the table keeps its values.
 
 **Test.** `FinalizationComputesGeneratedValuesAgainExceptLocalTimes`, and `test_damaged_data.py` on a directory that 0.4.0 wrote.
