@@ -162,6 +162,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A reader of the binary log takes an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [An undo statement changes the type of a JSON `TIMESTAMP` outside the range in UTC (open)](bugs/open/undo-changes-type-of-json-timestamp.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
+- [The upgrade of generated values fails on a negative difference of unsigned columns (open)](bugs/open/upgrade-job-refuses-negative-difference.md)
 - [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
 - [Writes of several rows of 5 MB exceed the memory of a small leaf (open)](bugs/open/writes-of-large-rows-exceed-memory.md)
 
@@ -591,6 +592,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Before FINALIZE UPGRADE, TRUNCATE spread the loss of a pair to a whole table](bugs/fixed/schema/unfinalized-cutover-awaits-lost-pair.md)
 - [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
+- [The job that computes generated values again refused valid rows](bugs/fixed/schema/upgrade-job-refuses-adjusted-values.md)
 - [Wrong generated values of release 0.4.0 survived the upgrade](bugs/fixed/schema/upgrade-keeps-wrong-generated-values.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
 - [Definitions refused some expressions that MySQL accepts](bugs/fixed/schema/valid-expressions-refused-in-definitions.md)
