@@ -142,7 +142,9 @@ bool ConfirmNewestMap(SqlThread& thread) {
 introspection::InformationSchema& GeneratedTableReader::OpenSchema(bool needs_newest_catalog) {
   if (schema_) return *schema_;
   SqlThread& thread = session_->thread();
-  is_catalog_confirmed_ = needs_newest_catalog && ConfirmNewestMap(thread);
+  // The account decides which definitions are visible.
+  is_catalog_confirmed_ =
+      needs_newest_catalog && ConfirmNewestMap(thread) && session_->ConfirmAccount().ok();
   catalog_ = session_->temporary_tables().empty()
                  ? thread.GetMetadata()->catalog
                  : session_->temporary_tables().ExtendMetadata(thread.GetMetadata())->catalog;
@@ -165,12 +167,14 @@ StatusOr<sql::Statement> GeneratedTableReader::RewriteShow(const sql::ShowStatem
   using enum sql::ShowStatement::Kind;
   const bool needs_catalog =
       show.kind != kVariables && show.kind != kStatus && show.kind != kProcessList;
+  const bool describes_table =
+      show.kind == kColumns || show.kind == kIndexes || show.kind == kCreateTable;
+  if (describes_table) TL_RETURN_IF_ERROR(session_->ConfirmAccount());
   StatusOr<sql::Statement> query =
       OpenSchema(needs_catalog).RewriteShow(show, session_->GetDatabase());
   is_catalog_confirmed_ |= show.kind == kTables && session_->identity().is_dump_program;
   // Any leaf can confirm the definition of one table.
-  if (!is_catalog_confirmed_ &&
-      (show.kind == kColumns || show.kind == kIndexes || show.kind == kCreateTable)) {
+  if (!is_catalog_confirmed_ && describes_table) {
     TL_ASSIGN_OR_RETURN(const std::string database, session_->ResolveDatabase(show.table.database));
     const catalog::TablePointer table = catalog_->FindTable(database, show.table.name);
     is_catalog_confirmed_ =

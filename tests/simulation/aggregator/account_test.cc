@@ -280,6 +280,10 @@ TEST_F(AccountTest, ObsoleteAdministratorReadsNoDefinitionsOrGrants) {
   EXPECT_THAT(preparer->Query("PREPARE s FROM 'SELECT name FROM items'"), IsError(1142));
   EXPECT_THAT(grant_reader->Query("SHOW GRANTS FOR root"), IsError(1227));
   EXPECT_THAT(table_reader->Query("SHOW CREATE TABLE items"), IsError(1049));
+
+  // Without a master, no heartbeat confirms the accounts.
+  cluster.GetMaster().Kill();
+  simulator_.RunFor(std::chrono::seconds(10));
   EXPECT_EQ(column_reader->Query(kColumnCount), "0");
 }
 

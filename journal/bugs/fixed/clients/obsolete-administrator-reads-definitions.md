@@ -7,7 +7,7 @@
 
 **Cause.** These statements use the account's privileges without `Session::ConfirmAccount`.
 
-**Fix.** Each statement confirms the account if that needs no request. `SHOW GRANTS FOR` also waits for
+**Fix.** Each statement confirms the account if that needs no request. A read of the catalog and `SHOW GRANTS FOR` also wait for
 the confirmation.
 
 **Cost.** `SHOW GRANTS FOR` gives error 1213 to an unconfirmed session of an isolated aggregator.
