@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
+#include "transaction/protocol/protocol.h"
 #include "transaction/recovery/decision_rule.h"
 #include "transaction/recovery/leaf_requests.h"
 #include "transaction/recovery/withdrawal_registry.h"
@@ -236,6 +238,40 @@ class DecisionRound {
   std::map<TransactionId, TransactionAnswers> transactions_;
 };
 
+// Only the anchor of a commit with more than kMaxSharedParticipantCount participants lists them.
+// For each such commit in the intervals of `filter` whose anchor has kept its record, returns the
+// participants that have an interval.
+StatusOr<std::map<TransactionId, std::set<PartitionId>>> FindForcedParticipants(
+    RecoveryClient& client, std::span<const PartitionId> partition_ids, const LogFilter& filter) {
+  std::map<TransactionId, std::set<PartitionId>> forced_participants;
+  if (client.control().GetMap()->partition_count() <= kMaxSharedParticipantCount)
+    return forced_participants;
+  Timestamp end_timestamp = 0;
+  for (const LostInterval& interval : filter.intervals())
+    end_timestamp = std::max(end_timestamp, interval.end_timestamp());
+  // A leaf returns only the commits that involve the partition of an interval.
+  LogFilter anchor_filter;
+  anchor_filter.set_start_timestamp(filter.start_timestamp());
+  for (const PartitionId id : partition_ids) {
+    LostInterval& interval = *anchor_filter.add_intervals();
+    interval.set_partition_id(id);
+    interval.set_begin_timestamp(filter.start_timestamp());
+    interval.set_end_timestamp(end_timestamp);
+  }
+  const auto add_page = [&](const Reply& page) {
+    VisitTransactions(page, [&](PartitionId, const Transaction& commit) {
+      if (std::cmp_less_equal(commit.participant_ids_size(), kMaxSharedParticipantCount)) return;
+      std::set<PartitionId>& ids = forced_participants[DecodeId(commit.id())];
+      for (const LostInterval& interval : filter.intervals()) {
+        if (MayInvolve(commit, interval.partition_id())) ids.insert(interval.partition_id());
+      }
+    });
+    return OkStatus();
+  };
+  TL_RETURN_IF_ERROR(ScanLogs(client, partition_ids, anchor_filter, {}, add_page).status());
+  return forced_participants;
+}
+
 }  // namespace
 
 StatusOr<std::vector<access::LostInterval>> RecoveryCoordinator::MeasureLostIntervals(
@@ -292,6 +328,8 @@ StatusOr<std::vector<PartitionId>> RecoveryCoordinator::ReportCutTransactions(
     return OkStatus();
   };
   TL_RETURN_IF_ERROR(ScanLogs(client_, forced_ids, filter, {}, add_surviving_branches).status());
+  TL_ASSIGN_OR_RETURN(const auto forced_participants,
+                      FindForcedParticipants(client_, scope.available_partitions, filter));
 
   const auto report_page = [&](const Reply& page) {
     for (const PartitionEntry& entry : page.partitions()) {
@@ -299,8 +337,13 @@ StatusOr<std::vector<PartitionId>> RecoveryCoordinator::ReportCutTransactions(
     }
     std::vector<ReportedBranch> branches;
     VisitTransactions(page, [&](PartitionId partition, const Transaction& commit) {
+      const auto participants = forced_participants.find(DecodeId(commit.id()));
       std::set<PartitionId> lost_ids;
       for (const LostInterval& interval : filter.intervals()) {
+        if (participants != forced_participants.end() &&
+            !participants->second.contains(interval.partition_id())) {
+          continue;
+        }
         if (MayContainCommit(interval, commit) &&
             !surviving_branches.contains({interval.partition_id(), DecodeId(commit.id())})) {
           lost_ids.insert(interval.partition_id());

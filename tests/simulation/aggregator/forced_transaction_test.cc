@@ -1,9 +1,11 @@
 // What FORCE does to transactions, and what it reports.
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -430,6 +432,36 @@ TEST_F(ForcedTransactionTest, EachTransactionIsWholeOrAbsentOrReportedAsCut) {
       }
     }
   }
+}
+
+TEST_F(ForcedTransactionTest, WideTransactionIsCutOnlyIfAParticipantIsForced) {
+  StartSqlCluster(
+      {.aggregator_count = 5, .leaf_count = 4, .partition_count = 144, .witness_log_limit = 0});
+  // The other pair has partition 0, which is the anchor of both transactions.
+  SimulatedNode& anchor_leaf = cluster_->GetPrimary(0);
+  const std::vector<SimulatedNode*> surviving_pair = GetPair(anchor_leaf);
+  lost_leaf_ = *std::ranges::find_if(cluster_->leaves(), [&](SimulatedNode* leaf) {
+    return std::ranges::count(surviving_pair, leaf) == 0;
+  });
+  stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("CREATE TABLE cut_rows LIKE t");
+  std::vector<std::string> rows;
+  for (const SimulatedNode* leaf : surviving_pair) {
+    for (int id = 0, count = 0; count < 300; ++count) {
+      id = FindId(*leaf, id + 1);
+      rows.push_back(fmt::format("({})", id));
+    }
+  }
+  const std::string values = absl::StrJoin(rows, ", ");
+  StopFirstLeaf();
+  Execute("INSERT INTO t VALUES " + values);
+  Execute(fmt::format("INSERT INTO cut_rows VALUES {}, ({})", values, FindId(*lost_leaf_)));
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "600");
+  EXPECT_EQ(ListFindings("cut_transactions"), "cut_rows");
+  EXPECT_EQ(Query("SELECT table_name, COUNT(*) FROM twinleaf_recovery.force_1 GROUP BY 1"),
+            "cut_rows,600");
 }
 
 TEST_F(ForcedTransactionTest, CutDeletionIsReportedWithItsKey) {
