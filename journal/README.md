@@ -423,6 +423,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An outage or FORCE left storage that nothing deleted](bugs/fixed/recovery/force-leaks-storage.md)
 - [FORCE left indexes and reference tables inconsistent](bugs/fixed/recovery/force-leaves-inconsistent-tables.md)
 - [FORCE left stale generated values](bugs/fixed/recovery/force-left-stale-generated-values.md)
+- [FORCE listed a whole commit of over 64 partitions as cut](bugs/fixed/recovery/force-lists-whole-wide-commit-as-cut.md)
 - [FORCE lost or doubled rows whose key was updated](bugs/fixed/recovery/force-loses-moved-rows.md)
 - [FORCE destroyed rows from before an ALTER TABLE](bugs/fixed/recovery/force-loses-older-rows.md)
 - [A second FORCE lost the rows that the first repair had restored](bugs/fixed/recovery/force-of-unrepaired-copy.md)
