@@ -135,6 +135,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
 - [A full-text search takes a dotted capital I as an accented letter (open)](bugs/open/fulltext-word-with-dotted-i.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
+- [Large commits on a nearly full disk stop a leaf (open)](bugs/open/large-commits-fill-disk.md)
 - [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)

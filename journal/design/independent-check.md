@@ -285,3 +285,16 @@ These leads come from reading the code, or were seen once, and have not been rep
 - On RocksDB, a leaf once had not taken its primaries back 40 s after a kill.
 - While other programs saturated the disk, leaves with 128 MiB refused a few writes as overloaded, once in `heavy-sorts` and once in
   `test_log_of_moved_partitions_survives_a_restart`. The inserts of that test then had no error in six runs, on this release as on 0.4.0.
+
+### The second check of release 0.4.1
+
+Three independent model-run tests examined commit ed120bd6, and eight more attacked the fixes that followed.
+
+| Part | Work | Result |
+|---|---|---|
+| Client histories | 144,000 transactions with 725 faults, among them one-way partitions, clock steps and mixed releases | 5 bugs |
+| Privileges and TLS | One hour: 54,004 logins and reads under 127 faults, and 130 statements compared with MySQL | 18 bugs |
+| Operator's tools and connectors | Upgrades with MySQL at both ends, the data of four earlier releases, 185 restores, and a transaction of 4.36 GB | 8 bugs |
+| The fixes | Their code, and runs beside nodes of 0.4.0 | About 30 regressions and gaps, most of which were repaired |
+
+Those repairs were not attacked again. Of the leads above, the first and the third were reproduced and fixed, and the second was refuted.
