@@ -165,6 +165,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
 - [The upgrade of generated values fails on a negative difference of unsigned columns (open)](bugs/open/upgrade-job-refuses-negative-difference.md)
 - [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
+- [The merge of a large value takes a leaf's whole budget (open)](bugs/open/view-merge-takes-whole-budget.md)
 - [Writes of several rows of 5 MB exceed the memory of a small leaf (open)](bugs/open/writes-of-large-rows-exceed-memory.md)
 
 ## Fixed bugs: archive
