@@ -13,6 +13,6 @@ snapshots was limited](../fixed/limits/snapshot-history-memory.md):
 - `everything-kill-old-disk` had an outage of 11.6 s in one of two runs, against a limit of 10 s.
 
 **Cause,** from reading the code. The unlimited history probably caused the failures of memory. The errors on other partitions
-resemble those of [loads beside small writes](load-refuses-small-writes.md). The others have no diagnosis.
+resemble those of [loads beside small writes](../fixed/limits/load-refuses-small-writes.md). The others have no diagnosis.
 
 **Test.** No test shows this bug yet.

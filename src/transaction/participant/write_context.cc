@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "topology/partition_rules.h"
+#include "transaction/participant/admission/store_backpressure.h"
 #include "transaction/participant/locks/locking_cursor.h"
 #include "transaction/participant/spill/branch_spiller.h"
 #include "transaction/participant/spill/spilled_output.h"
@@ -218,8 +219,10 @@ Status WriteContext::RunProgram(const CachedProgramPointer& cached_program) {
   TL_RETURN_IF_ERROR(WaitForCommitDependency());
   TL_RETURN_IF_ERROR(SpillIfNeeded(0));
   is_spill_deferred_ = call_.row_sharing != RowSharing::kNone && branch_->spilled_runs == nullptr;
+  const StoreBackpressure backpressure(&shard_, *branch_, call_);
   Status status =
       is_spill_deferred_ ? RunWithRowSharing(cached_program) : (*cached_program->code)->Run(*this);
+  if (status.ok()) return backpressure.WaitForStore();
   return !spill_error_.ok() && HasErrorCode(status, errors::kTransactionTooLarge)
              ? partition_.ReportReadError(spill_error_)
              : status;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "transaction/participant/admission/store_backpressure.h"
 #include "transaction/participant/spill/spilled_output.h"
 #include "transaction/participant/write_operation.h"
 
@@ -128,8 +129,7 @@ Status WriteExecutor::CheckTarget(TransactionId id, const WriteCall& call,
                                           shard_->options.stalled_write_reserve))) {
     shard_->refusals.AddRefusals(shard_->store->IsWriteStalled() ? RefusalCause::kWriteStall
                                                                  : RefusalCause::kWaitingWrites);
-    return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with writes",
-                     partition_id);
+    return MakeWriteOverloadError(partition_id);
   }
   // Every call of several targets has `may_hold_locks`, also the first one of its transaction.
   if (branch == nullptr && (!may_hold_locks || call.targets.size() > 1) &&

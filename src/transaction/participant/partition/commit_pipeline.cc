@@ -26,7 +26,7 @@ Lsn CommitPipeline::AppendRecord(const Record& record, Urgency urgency) {
   TL_CHECK(is_writable_, "partition {}", id_);
   EncodeRecord(record, &payload_);
   payload_.append(deferred_mutations_);
-  if (stalled_write_size_) *stalled_write_size_ += payload_.size();
+  if (stalled_write_size_) *stalled_write_size_ += std::min(payload_.size(), kMaxSmallWriteSize);
   last_lsn_ =
       urgency == Urgency::kLazy ? log_->AppendLazily(id_, payload_) : log_->Append(id_, payload_);
   if (urgency == Urgency::kImmediate) last_immediate_lsn_ = last_lsn_;

@@ -13,6 +13,9 @@
 
 namespace twinleaf::transaction {
 
+// In bytes. Larger writes wait during a write stall of the row store. See StoreBackpressure.
+inline constexpr size_t kMaxSmallWriteSize = size_t{4} << 10;
+
 enum class Urgency {
   kImmediate,
   kLazy,  // No client waits for the record. See replication::ReplicatedLog::AppendLazily().
@@ -54,7 +57,7 @@ class CommitPipeline {
 
   // Returns false once `reserve_size` bytes have been appended during a write stall of the row
   // store. The reserve carries small writes over the short stalls that replicating large ones
-  // causes.
+  // causes. A record counts with at most kMaxSmallWriteSize, so that no large write uses it up.
   bool AdmitWriter(bool is_store_stalled, size_t reserve_size);
 
   // After Stop(), it returns what was committed then.
