@@ -136,7 +136,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A full-text search takes a dotted capital I as an accented letter (open)](bugs/open/fulltext-word-with-dotted-i.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Large commits on a nearly full disk stop a leaf (open)](bugs/open/large-commits-fill-disk.md)
-- [A large load makes the leaves refuse small writes (open)](bugs/open/load-refuses-small-writes.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
@@ -328,6 +327,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The columns of a JSON_TABLE row were not charged](bugs/fixed/limits/json-table-row-was-not-charged.md)
 - [A scan hung at a row over 512 KiB](bugs/fixed/limits/large-row-scan-hangs.md)
 - [Concurrent loads exceeded the memory limit](bugs/fixed/limits/load-memory.md)
+- [Large writes made the leaves refuse small ones](bugs/fixed/limits/load-refuses-small-writes.md)
 - [A lack of kernel memory at a log write ended the node](bugs/fixed/limits/log-write-without-kernel-memory.md)
 - [A long full-text search exceeded the memory budget](bugs/fixed/limits/long-fulltext-search-memory.md)
 - [Long texts stalled an aggregator before their statement ran](bugs/fixed/limits/long-text-stalls-loop.md)
