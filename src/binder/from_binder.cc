@@ -272,14 +272,15 @@ StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::s
   if (HasErrorCode(query.status(), errors::kUnknownTable) ||
       HasErrorCode(query.status(), errors::kUnknownColumn) ||
       HasErrorCode(query.status(), errors::kInvalidView)) {
-    // The cause names parts of the definition.
+    // The name of an inner view is a part of the outer definition.
     const TableVisibility* visibility = state_.context.visibility;
     if (visibility != nullptr && !visibility->CheckVisible({view.database, view.name}).ok()) {
       return MakeError(errors::kInvalidView, "one of its views is invalid");
     }
     return MakeError(errors::kInvalidView,
-                     "View '{}.{}' references invalid table(s) or column(s): {}", view.database,
-                     view.name, GetMessage(query.status()));
+                     "View '{}.{}' references invalid table(s) or column(s) or function(s) or "
+                     "definer/invoker of view lack rights to use them",
+                     view.database, view.name);
   }
   TL_RETURN_IF_ERROR(query.status());
   TL_ASSIGN_OR_RETURN(BoundFrom from, BindDerived(*query, alias, view.column_names,

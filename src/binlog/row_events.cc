@@ -24,8 +24,8 @@ void WriteMembers(const DataType& type, ByteWriter writer) {
   }
 }
 
-Event MakeTimeZoneEvent(std::string_view statement, UtcOffset offset) {
-  return MakeQueryEvent("", statement, {.time_zone = FormatUtcOffset(offset)});
+Event MakeTimeZoneEvent(std::string_view statement, TimeZoneCode offset) {
+  return MakeQueryEvent("", statement, {.time_zone = FormatTimeZone(offset)});
 }
 
 }  // namespace
@@ -201,14 +201,18 @@ void RowEventBuilder::ChooseOffsets() {
   const bool needs_old_row =
       !change_.old_image.empty() && change_.table->IsIdentifiedByGeneratedValue();
   if (!has_new_row && !needs_old_row) return;
-  last_offset_ =
-      finder.FindOffset({has_new_row ? new_row_ : old_row_}, last_offset_).value_or(last_offset_);
-  UtcOffset old_offset = last_offset_;
+  const auto find_zone = [&](RowView row) {
+    std::optional<TimeZoneCode> code = finder.FindOffset({row}, last_offset_);
+    if (!code && change_.table->can_change_time_zone()) code = finder.FindNamedZone(row);
+    return code.value_or(last_offset_);
+  };
+  last_offset_ = find_zone(has_new_row ? new_row_ : old_row_);
+  TimeZoneCode old_offset = last_offset_;
   if (has_new_row && needs_old_row) {
     if (const auto common_offset = finder.FindOffset({old_row_, new_row_}, last_offset_)) {
       old_offset = last_offset_ = *common_offset;
     } else {
-      old_offset = finder.FindOffset({old_row_}, last_offset_).value_or(last_offset_);
+      old_offset = find_zone(old_row_);
     }
   }
   if (!change_.table->can_change_time_zone()) return;
@@ -282,9 +286,8 @@ Status RowEventBuilder::TakeEvents(uint64_t transaction_id,
   }
   const auto groups = std::exchange(groups_, {});
   const Event commit_event = MakeCommitEvent(transaction_id);
-  uint64_t size =
-      utc_begin_event->GetSize() + std::exchange(event_size_, 0) + commit_event.GetSize();
-  UtcOffset first_offset = std::exchange(last_offset_, 0);
+  uint64_t size = std::exchange(event_size_, 0) + commit_event.GetSize();
+  TimeZoneCode first_offset = std::exchange(last_offset_, 0);
   GroupOffset current_offset;
   std::map<const RowGroup*, Event> time_zone_events;
   for (const auto& [key, group] : groups) {
@@ -296,9 +299,12 @@ Status RowEventBuilder::TakeEvents(uint64_t transaction_id,
       first_offset = *offset;
     }
   }
+  const Event zoned_begin_event =
+      first_offset == 0 ? Event() : MakeTimeZoneEvent("BEGIN", first_offset);
+  const Event& begin_event = first_offset == 0 ? *utc_begin_event : zoned_begin_event;
+  size += begin_event.GetSize();
   const auto visit_events = [&](EventVisitor visit) {
-    TL_RETURN_IF_ERROR(first_offset == 0 ? visit(*utc_begin_event)
-                                         : visit(MakeTimeZoneEvent("BEGIN", first_offset)));
+    TL_RETURN_IF_ERROR(visit(begin_event));
     for (const auto& [key, group] : groups) {
       if (const auto entry = time_zone_events.find(&group); entry != time_zone_events.end()) {
         TL_RETURN_IF_ERROR(visit(entry->second));

@@ -94,7 +94,7 @@ class RowEventBuilder {
     std::string last_images;
   };
   // The time zone that the images of a group need. Empty if they take that of their transaction.
-  using GroupOffset = std::optional<UtcOffset>;
+  using GroupOffset = std::optional<TimeZoneCode>;
   struct RowChange {
     const TableEncoder* table = nullptr;
     std::string old_image;
@@ -121,7 +121,7 @@ class RowEventBuilder {
   Row old_row_;
   Row new_row_;
   RowChange change_;
-  UtcOffset last_offset_ = 0;  // That of the transaction's last row that needs a time zone.
+  TimeZoneCode last_offset_ = 0;  // That of the transaction's last row that needs a time zone.
 };
 
 }  // namespace twinleaf::binlog

@@ -1,5 +1,7 @@
 #include "binlog/table_checksum.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "binlog/column_encoding.h"
@@ -33,19 +35,40 @@ std::string EncodeNullField(const Value& default_value, const DataType& type) {
   return bytes;
 }
 
+constexpr int kBigIntPrecision = 19;
+
+// Returns the number of digits that MySQL gives a `call` whose arguments do not determine it.
+int GetFunctionPrecision(const sql::Expression& call) {
+  constexpr std::pair<int, std::string_view> kNamesByPrecision[] = {
+      {1,
+       "dayofweek is_ipv4 is_ipv6 is_uuid isnull json_overlaps member_of quarter regexp_like "
+       "strcmp weekday"},
+      {2, "ascii day dayofmonth field find_in_set interval minute month second week weekofyear"},
+      {3, "dayofyear hour"},
+      {4, "minute_second year"},
+      {5, "hour_minute"},
+      {6, "year_month yearweek"},
+      {7, "hour_second to_days"},
+      {8, "datediff day_hour second_microsecond"},
+      {9, "bit_length char_length character_length length octet_length time_to_sec"},
+      {10, "crc32 day_minute instr locate minute_microsecond"}};
+  const bool is_extraction = call.name == "extract";
+  // Unlike this unit, the function of the same name returns a BIGINT.
+  if (is_extraction && call.text == "microsecond") return 6;
+  for (const auto& [precision, names] : kNamesByPrecision) {
+    for (const absl::string_view name : absl::StrSplit(std::string(names), ' ')) {
+      if (name == (is_extraction ? call.text : call.name)) return precision;
+    }
+  }
+  return kBigIntPrecision;
+}
+
 // Returns the number of digits that MySQL derives for an integer expression.
 int GetIntegerPrecision(const catalog::Table& table, const sql::Expression& node) {
   using enum sql::Operator;
   using Kind = sql::Expression::Kind;
-  constexpr int kBigIntPrecision = 19;
   constexpr std::string_view kSelectingFunctions[] = {"abs",    "coalesce", "greatest", "if",
                                                       "ifnull", "least",    "mod",      "nullif"};
-  constexpr std::string_view kIntFunctions[] = {
-      "ascii",      "char_length",  "character_length", "crc32",       "datediff", "day",
-      "dayofmonth", "dayofweek",    "dayofyear",        "find_in_set", "hour",     "instr",
-      "isnull",     "json_length",  "json_valid",       "length",      "locate",   "minute",
-      "month",      "octet_length", "quarter",          "second",      "strcmp",   "to_days",
-      "week",       "weekday",      "weekofyear",       "yearweek"};
   std::vector<int> precisions;
   for (size_t i = 0; i < node.arguments.size(); ++i) {
     const bool is_case_condition = node.kind == Kind::kCase && i + 1 < node.arguments.size() &&
@@ -63,9 +86,7 @@ int GetIntegerPrecision(const catalog::Table& table, const sql::Expression& node
       return highest;
     case Kind::kFunction:
       if (std::ranges::count(kSelectingFunctions, node.name) != 0) return highest;
-      return std::ranges::count(kIntFunctions, node.name) != 0
-                 ? GetNumericPrecision(DataType::Integer(TypeId::kInt))
-                 : kBigIntPrecision;
+      return GetFunctionPrecision(node);
     case Kind::kOperator:
       if (node.op == kAdd || node.op == kSubtract) return highest + 1;
       if (node.op == kMultiply) return precisions[0] + precisions[1];

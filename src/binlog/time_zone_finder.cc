@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <string_view>
 #include <utility>
 
 #include "ddl/definitions/column_definition.h"
@@ -11,6 +12,95 @@
 #include "expression/settings_dependence.h"
 
 namespace twinleaf::binlog {
+namespace {
+
+constexpr int kMaxOffset = 14 * 60;
+constexpr TimeZoneCode kFirstNamedCode = kMaxOffset + 1;
+// One zone for each set of rules that has changed its offset since 2015. The order is part of
+// StoredFormat::kBinaryLog.
+constexpr std::string_view kZoneNames[] = {"Europe/Berlin",
+                                           "America/New_York",
+                                           "America/Chicago",
+                                           "America/Denver",
+                                           "America/Los_Angeles",
+                                           "Europe/London",
+                                           "Europe/Athens",
+                                           "Australia/Sydney",
+                                           "Pacific/Auckland",
+                                           "America/Halifax",
+                                           "America/Anchorage",
+                                           "America/Sao_Paulo",
+                                           "America/Mexico_City",
+                                           "America/Santiago",
+                                           "Australia/Adelaide",
+                                           "Africa/Cairo",
+                                           "Africa/Casablanca",
+                                           "Africa/Juba",
+                                           "Africa/Khartoum",
+                                           "Africa/Sao_Tome",
+                                           "Africa/Windhoek",
+                                           "America/Adak",
+                                           "America/Asuncion",
+                                           "America/Campo_Grande",
+                                           "America/Cancun",
+                                           "America/Caracas",
+                                           "America/Chihuahua",
+                                           "America/Ciudad_Juarez",
+                                           "America/Coyhaique",
+                                           "America/Dawson",
+                                           "America/Fort_Nelson",
+                                           "America/Grand_Turk",
+                                           "America/Mazatlan",
+                                           "America/Metlakatla",
+                                           "America/Miquelon",
+                                           "America/Montevideo",
+                                           "America/Nuuk",
+                                           "America/Ojinaga",
+                                           "America/Port-au-Prince",
+                                           "America/Punta_Arenas",
+                                           "America/Scoresbysund",
+                                           "America/St_Johns",
+                                           "Antarctica/Casey",
+                                           "Antarctica/Troll",
+                                           "Antarctica/Vostok",
+                                           "Asia/Almaty",
+                                           "Asia/Amman",
+                                           "Asia/Baku",
+                                           "Asia/Barnaul",
+                                           "Asia/Beirut",
+                                           "Asia/Chita",
+                                           "Asia/Damascus",
+                                           "Asia/Famagusta",
+                                           "Asia/Gaza",
+                                           "Asia/Hovd",
+                                           "Asia/Jerusalem",
+                                           "Asia/Magadan",
+                                           "Asia/Novosibirsk",
+                                           "Asia/Pyongyang",
+                                           "Asia/Qyzylorda",
+                                           "Asia/Sakhalin",
+                                           "Asia/Tehran",
+                                           "Asia/Tomsk",
+                                           "Asia/Ulaanbaatar",
+                                           "Atlantic/Azores",
+                                           "Australia/Lord_Howe",
+                                           "Europe/Astrakhan",
+                                           "Europe/Istanbul",
+                                           "Europe/Saratov",
+                                           "Europe/Volgograd",
+                                           "Pacific/Apia",
+                                           "Pacific/Chatham",
+                                           "Pacific/Easter",
+                                           "Pacific/Fiji",
+                                           "Pacific/Norfolk",
+                                           "Pacific/Tongatapu"};
+
+}  // namespace
+
+std::string FormatTimeZone(TimeZoneCode code) {
+  return code < kFirstNamedCode ? FormatUtcOffset(code)
+                                : std::string(kZoneNames[code - kFirstNamedCode]);
+}
 
 std::string FormatUtcOffset(UtcOffset offset) {
   return fmt::format("{}{:02}:{:02}", offset < 0 ? '-' : '+', std::abs(offset) / 60,
@@ -58,20 +148,28 @@ bool TimeZoneFinder::HasStoredValues(RowView row, TimeZone time_zone) const {
   });
 }
 
-std::optional<UtcOffset> TimeZoneFinder::FindOffset(std::initializer_list<RowView> rows,
-                                                    UtcOffset preferred_offset) const {
-  constexpr int kMaxOffset = 14 * 60;
-  const auto matches = [&](int offset) {
+std::optional<TimeZoneCode> TimeZoneFinder::FindNamedZone(RowView row) const {
+  for (size_t i = 0; i < std::size(kZoneNames); ++i) {
+    const StatusOr<TimeZone> time_zone = TimeZone::Find(kZoneNames[i]);
+    if (time_zone.ok() && HasStoredValues(row, *time_zone))
+      return static_cast<TimeZoneCode>(kFirstNamedCode + i);
+  }
+  return std::nullopt;
+}
+
+std::optional<TimeZoneCode> TimeZoneFinder::FindOffset(std::initializer_list<RowView> rows,
+                                                       TimeZoneCode preferred_zone) const {
+  const auto matches = [&](int code) {
     const StatusOr<TimeZone> time_zone =
-        offset == 0 ? TimeZone() : TimeZone::Find(FormatUtcOffset(static_cast<UtcOffset>(offset)));
+        code == 0 ? TimeZone() : TimeZone::Find(FormatTimeZone(static_cast<TimeZoneCode>(code)));
     return time_zone.ok() &&
            std::ranges::all_of(rows, [&](RowView row) { return HasStoredValues(row, *time_zone); });
   };
-  if (matches(preferred_offset)) return preferred_offset;
+  if (matches(preferred_zone)) return preferred_zone;
   for (const int step : {15, 1}) {
     for (int size = 0; size <= kMaxOffset; size += step) {
       for (const int offset : {size, -size}) {
-        if (matches(offset)) return static_cast<UtcOffset>(offset);
+        if (matches(offset)) return static_cast<TimeZoneCode>(offset);
       }
     }
   }

@@ -15,8 +15,14 @@ namespace twinleaf::binlog {
 // In minutes east of UTC.
 using UtcOffset = int16_t;
 
-// Returns a value of `time_zone`, such as "+05:30". All have the same length.
+// Returns a value of `time_zone`, such as "+05:30".
 std::string FormatUtcOffset(UtcOffset offset);
+
+// A UtcOffset, or a number above all offsets that stands for a zone with daylight saving time.
+using TimeZoneCode = int16_t;
+
+// Returns a value of `time_zone`.
+std::string FormatTimeZone(TimeZoneCode code);
 
 // A MySQL replica evaluates the generated columns and checks of each row image again, in the time
 // zone of the last query event. The log lacks the writer's time zone, so this derives one from the
@@ -28,10 +34,13 @@ class TimeZoneFinder {
 
   bool HasDependentColumn() const { return !columns_.empty() || !checks_.empty(); }
 
-  // Returns an offset that gives all `rows` their stored values and satisfies their checks:
-  // `preferred_offset`, or else the smallest one, of whole quarters of an hour if possible.
-  std::optional<UtcOffset> FindOffset(std::initializer_list<RowView> rows,
-                                      UtcOffset preferred_offset) const;
+  // Returns a time zone that gives all `rows` their stored values and satisfies their checks:
+  // `preferred_zone`, or else the smallest offset, of whole quarters of an hour if possible.
+  std::optional<TimeZoneCode> FindOffset(std::initializer_list<RowView> rows,
+                                         TimeZoneCode preferred_zone) const;
+  // The same among the named zones, for a `row` that no offset fits. A replica needs time zone
+  // tables for the result.
+  std::optional<TimeZoneCode> FindNamedZone(RowView row) const;
 
  private:
   struct DependentColumn {

@@ -30,10 +30,10 @@ CASES = [
         "SELECT price * 1e2 FROM t",
     ),
     make_case(
-        "checksum-with-rare-integer-function",
+        "checksum-with-address-test",
         known_bug("journal/bugs/open/checksum-of-some-expression-indexes.md"),
-        "CREATE TABLE t (id INT PRIMARY KEY, KEY ((BIT_LENGTH(id))))",
-        "INSERT INTO t VALUES (1)",
+        "CREATE TABLE t (address CHAR(15) NOT NULL, KEY ((IS_IPV4(address))))",
+        "INSERT INTO t VALUES ('1.2.3.4')",
         "CHECKSUM TABLE t",
     ),
     make_case(

@@ -5,8 +5,8 @@
 
 **Symptom.** If a table differs from the source's, a channel can store other rows without an error:
 
-- The members of an `ENUM` or `SET`, or two columns of one type, have another order, and the source has
-  `binlog_row_metadata = MINIMAL`.
+- The members of an `ENUM` or `SET`, or two columns of one type, have another order because the table was defined or altered by
+  hand in Twinleaf, and the source has `binlog_row_metadata = MINIMAL`.
 - The child of an InnoDB table is a MyISAM table at the source, and has a cascading key in Twinleaf that was made by hand or by
   release 0.4.0.
 
@@ -14,5 +14,5 @@
 definitions. A MySQL replica has the same gap. A transaction's engine is inferred from the tables that it writes. A refusal
 would stop every channel with an `ENUM` under MySQL's default settings.
 
-**Test.** `test_other_order_of_members_stops_the_channel_without_full_metadata` in
+**Test.** `test_table_that_was_created_with_another_order_stops_the_channel` in
 `tests/cluster/binary_log/test_channel_differences.py` is expected to fail.

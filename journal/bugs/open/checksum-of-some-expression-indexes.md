@@ -2,11 +2,11 @@
 
 **Found by** the author of [the fix for other checksums](../fixed/replication/checksum-differs-from-mysql.md).
 
-**Symptom.** The checksums of equal rows differ if an index has `BIT_LENGTH()`, `FIELD()` or `TIME_TO_SEC()`. They also differ if
-it has a text function of `NOT NULL` columns, and MySQL has created the table without strict mode.
+**Symptom.** The checksums of equal rows differ if an index has a text function of `NOT NULL` columns, and MySQL has created the
+table without strict mode. They also differ for `IS_IPV4()` of such a column.
 
-**Cause.** The checksum includes MySQL's hidden column for the expression. `GetIntegerPrecision` knows the sizes of only the usual
-functions, and a table does not store the `sql_mode` on which that column's nullability depends.
+**Cause.** The checksum includes MySQL's hidden column for the expression, and so its nullability. That depends on the `sql_mode`,
+which a table does not store. Storing it would be wrong for a migration, because a dump is loaded without strict mode.
 
-**Tests.** The cases `checksum-with-rare-integer-function` and `checksum-without-strict-mode`
+**Tests.** The cases `checksum-with-address-test` and `checksum-without-strict-mode`
 in `tests/differential/test_open_differences.py` are expected to fail.

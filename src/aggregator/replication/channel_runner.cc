@@ -82,6 +82,7 @@ class ChannelApplier {
     bool follows_heartbeat = false;
     while (should_continue()) {
       TL_RETURN_IF_ERROR(CheckCanRun(thread_, channel_));
+      TL_RETURN_IF_ERROR(ReviewDeferredChanges());
       TL_ASSIGN_OR_RETURN(const std::vector<std::string> events, connection_->TakeEvents());
       for (const std::string& event : events) TL_RETURN_IF_ERROR(AddEvent(event));
       TL_RETURN_IF_ERROR(CommitBatch());
@@ -103,6 +104,15 @@ class ChannelApplier {
   size_t batch_transaction_count() const { return batch_transaction_count_; }
 
  private:
+  // An omitted schema change that has given a table another order at the source. Its GTID is stored
+  // only once the table has that order here too, so a new connection gets the change again.
+  struct DeferredChange {
+    SourceTransaction transaction;
+    TableId table_id = 0;
+    Status difference;
+    uint64_t catalog_version = 0;  // Of the comparison.
+  };
+
   Identity MakeIdentity() const {
     Identity identity = MakeChannelIdentity(channel_);
     identity.shared_statement = &shared_statement_;
@@ -189,27 +199,68 @@ class ChannelApplier {
       transaction->row_events.clear();
       transaction->statement.reset();
     }
-    if (transaction->statement) TL_RETURN_IF_ERROR(CommitBatch());
+    TL_RETURN_IF_ERROR(ReviewDeferredChanges());
+    return AddTransaction(*transaction);
+  }
+
+  bool DeferChange(const SourceTransaction& transaction) {
+    if (!channel_.ignores_statements() || !transaction.statement) return false;
+    const catalog::CatalogPointer catalog = thread_.GetMetadata()->catalog;
+    const auto difference = transaction.statement->FindOrderDifference(*catalog);
+    if (!difference) return false;
+    GtidSet gtid;
+    gtid.AddRange(transaction.uuid, transaction.number, transaction.number);
+    deferred_changes_.push_back(
+        {transaction, difference->table_id,
+         MakeError(errors::kInvalidArgument,
+                   "{} since the omitted schema change {}. Make the same change here",
+                   difference->description, gtid.Format()),
+         catalog->version()});
+    return true;
+  }
+
+  Status ReviewDeferredChanges() {
+    if (deferred_changes_.empty() ||
+        deferred_changes_.front().catalog_version == thread_.GetMetadata()->catalog->version()) {
+      return OkStatus();
+    }
+    for (const DeferredChange& change : std::exchange(deferred_changes_, {}))
+      TL_RETURN_IF_ERROR(AddTransaction(change.transaction));
+    return OkStatus();
+  }
+
+  Status AddRows(const binlog::SourceRowsEvent& rows) {
+    const catalog::CatalogPointer catalog = thread_.GetMetadata()->catalog;
+    for (const DeferredChange& change : deferred_changes_) {
+      const catalog::TablePointer table =
+          catalog->FindTable(rows.table->database, rows.table->name);
+      if (table != nullptr && table->id == change.table_id) return change.difference;
+    }
+    batch_size_ += rows.body.size();
+    return rows_.AddEvent(rows, *catalog);
+  }
+
+  Status AddTransaction(const SourceTransaction& transaction) {
+    if (DeferChange(transaction)) return OkStatus();
+    if (transaction.statement) TL_RETURN_IF_ERROR(CommitBatch());
     const bool starts_batch = batch_gtids_.empty();
-    AddGtid(*transaction);
-    if (transaction->uuid.size() > kUuidSize &&
+    AddGtid(transaction);
+    if (transaction.uuid.size() > kUuidSize &&
         thread_.GetClusterVersion() < cluster_version::kSafetyFixes) {
       return MakeUnsupportedError("tagged GTIDs before FINALIZE UPGRADE");
     }
-    source_time_ = transaction->time;
-    if (transaction->statement)
+    source_time_ = transaction.time;
+    if (transaction.statement)
       TL_RETURN_IF_ERROR(
-          ApplyStatement(transaction->uuid.substr(0, kUuidSize), *transaction->statement));
+          ApplyStatement(transaction.uuid.substr(0, kUuidSize), *transaction.statement));
     if (starts_batch) TL_RETURN_IF_ERROR(BeginBatch());
-    for (const binlog::SourceRowsEvent& rows : transaction->row_events) {
+    for (const binlog::SourceRowsEvent& rows : transaction.row_events) {
       if (binlog::IsSystemDatabase(rows.table->database)) continue;
-      const catalog::CatalogPointer catalog = thread_.GetMetadata()->catalog;
-      TL_RETURN_IF_ERROR(rows_.AddEvent(rows, *catalog));
-      batch_size_ += rows.body.size();
+      TL_RETURN_IF_ERROR(AddRows(rows));
       time_slice_.YieldIfExpired(thread_.long_work());
     }
     const bool ends_batch =
-        transaction->statement || batch_size_ >= kMaxBatchSize || unbatched_count_ > 0;
+        transaction.statement || batch_size_ >= kMaxBatchSize || unbatched_count_ > 0;
     if (unbatched_count_ > 0) --unbatched_count_;
     return ends_batch ? CommitBatch() : OkStatus();
   }
@@ -219,17 +270,18 @@ class ChannelApplier {
     // The tables also have the rows of other sources.
     if (channel_.ignores_statements()) return statement.CheckKeepsRows();
     const catalog::CatalogPointer catalog = thread_.GetMetadata()->catalog;
-    const std::optional<std::string> time_zone =
-        statement.uses_system_time_zone ? connection_->GetSystemTimeZone() : statement.time_zone;
+    const binlog::SystemTimeZone system_zone = connection_->GetSystemTimeZone();
+    const bool has_time_zone = !statement.uses_system_time_zone || system_zone.HasFixedOffset();
     TL_ASSIGN_OR_RETURN(
         const std::string text,
         statement.TranslateSchemaChange(
-            {*catalog, time_zone.has_value(), std::bind_front(&ChannelApplier::HasRow, this)}));
+            {*catalog, has_time_zone, std::bind_front(&ChannelApplier::HasRow, this)}));
     TL_RETURN_IF_ERROR(WriteLag(GetLag()));
     TL_RETURN_IF_ERROR(rows_.SetForeignKeyChecks(statement.checks_foreign_keys));
     TL_RETURN_IF_ERROR(session_.Execute(statement.FormatSettings()).status());
-    if (statement.uses_system_time_zone && time_zone) {
-      TL_RETURN_IF_ERROR(session_.Execute("SET time_zone = " + QuoteString(*time_zone)).status());
+    if (statement.uses_system_time_zone) {
+      const std::string offset = system_zone.FormatOffset(statement.time);
+      TL_RETURN_IF_ERROR(session_.Execute("SET time_zone = " + QuoteString(offset)).status());
     }
     session_.session().set_database(statement.database);
     shared_statement_.source = source_uuid;
@@ -244,7 +296,10 @@ class ChannelApplier {
 
   Status WriteLag(Duration lag) {
     next_status_time_ = thread_.GetTime() + kChannelStatusPeriod;
-    return WriteChannelStatus(channel_, {.lag = lag}, session_);
+    ChannelStatus status{.lag = lag};
+    if (!deferred_changes_.empty())
+      status.connection_error = GetMessage(deferred_changes_.front().difference);
+    return WriteChannelStatus(channel_, status, session_);
   }
 
   // The lock of the channel's row makes two threads that run it take turns.
@@ -276,6 +331,7 @@ class ChannelApplier {
   binlog::EventDecoder decoder_;
   std::optional<binlog::SourceConnection> connection_;
   binlog::RowApplier rows_{MakeRowTarget()};
+  std::vector<DeferredChange> deferred_changes_;
   std::map<std::string, GtidSet> batch_gtids_;  // By UUID.
   size_t batch_size_ = 0;
   size_t batch_transaction_count_ = 0;

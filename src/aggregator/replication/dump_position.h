@@ -12,6 +12,10 @@ namespace twinleaf::aggregator {
 // A dump turns sql_log_bin off first. Other sessions can add any set, to skip transactions.
 Status CheckDumpPosition(const GtidSet& dump_gtids, Session& session);
 
+// A newer dump is accepted while all tables are empty, and only its statements show which of them
+// it covers. So this fails with error 3546 if a channel could skip the rows of such a table.
+Status CheckDumpCoversTables(Session& session);
+
 }  // namespace twinleaf::aggregator
 
 #endif  // TWINLEAF_AGGREGATOR_REPLICATION_DUMP_POSITION_H_

@@ -8,6 +8,7 @@
 
 #include "aggregator/replication/binary_log.h"
 #include "aggregator/replication/channel_store.h"
+#include "aggregator/replication/dump_position.h"
 #include "aggregator/statements/handlers.h"
 #include "base/errors.h"
 #include "ddl/names.h"
@@ -114,6 +115,7 @@ Status StartOrStopChannels(const ReplicationStatement& statement, Session& sessi
                                 "REPLICATION SOURCE TO")
                     : OkStatus();
   }
+  if (is_start) TL_RETURN_IF_ERROR(CheckDumpCoversTables(session));
   InternalSession internal_session(&session.thread(), MakeApplierIdentity(session));
   // A running channel has only the default roles, so only they may admit its start.
   if (!is_start) {

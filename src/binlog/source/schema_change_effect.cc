@@ -69,10 +69,16 @@ class EffectChecker {
       : statement_(statement), tokens_(tokens), target_(target) {
     if (const auto* creation = std::get_if<sql::CreateTable>(&change.command)) {
       AddElements(creation->elements);
+      text_options_ = creation->options.text;
     } else if (const auto* alteration = std::get_if<sql::AlterTable>(&change.command)) {
       table_ = statement.FindTable(alteration->table, target.catalog);
       AddElements(alteration->added);
       if (table_ != nullptr) AddActions(alteration->actions);
+      text_options_ = alteration->options.text;
+    } else if (const auto* database = std::get_if<sql::CreateDatabase>(&change.command)) {
+      text_options_ = database->text;
+    } else if (const auto* database_change = std::get_if<sql::AlterDatabase>(&change.command)) {
+      text_options_ = database_change->text;
     }
   }
 
@@ -183,11 +189,18 @@ class EffectChecker {
     });
   }
 
+  // Returns whether the statement names utf8mb4 other than in a definition that has a collation.
   bool UsesDefaultUtf8mb4Collation() const {
-    return HasToken([&](size_t i) {
-      return IsOneOf(tokens_[i], {"utf8mb4", "'utf8mb4'", "`utf8mb4`"}) &&
-             GetToken(i + (GetToken(i + 1) == "default" ? 2 : 1)) != "collate";
-    });
+    const auto has_both = [](const auto& options) {
+      return options.character_set == "utf8mb4" && !options.collation.empty();
+    };
+    const auto complete_count =
+        has_both(text_options_) + std::ranges::count_if(columns_, [&](const DefinedColumn& column) {
+          return has_both(column.definition->type);
+        });
+    return std::ranges::count_if(tokens_, [](const std::string& token) {
+             return IsOneOf(token, {"utf8mb4", "'utf8mb4'", "`utf8mb4`"});
+           }) > complete_count;
   }
 
   // Returns whether the statement evaluates an expression other than a literal or NOW().
@@ -308,24 +321,19 @@ class EffectChecker {
            (has_definition ? HasDate(kind) || HasTime(kind) : column.old_column->type.IsTemporal());
   }
 
+  // Returns whether the rows need another UTC offset than that of the statement's time.
   bool HasZonedValues(const DefinedColumn& column) const {
     const TypeKind kind = column.definition->type.kind;
     if (column.definition->generation != nullptr)
       return MayUseTimeZone(*column.definition->generation) || kind == TypeKind::kTimestamp;
     if (column.old_column != nullptr) {
-      const TypeId old_id = column.old_column->type.id;
-      return (old_id == TypeId::kTimestamp) != (kind == TypeKind::kTimestamp) ||
-             (old_id == TypeId::kTime && HasDate(kind));
+      return (column.old_column->type.id == TypeId::kTimestamp) != (kind == TypeKind::kTimestamp);
     }
     const sql::Expression* value = column.default_value;
     if (value == nullptr || value->kind == sql::Expression::Kind::kLiteral) return false;
     if (kind == TypeKind::kTimestamp) return value->name != "now";
-    if (value->kind == sql::Expression::Kind::kFunction &&
-        (IsOneOf(value->name, {"utc_date", "utc_time", "utc_timestamp"}) ||
-         (value->name == "unix_timestamp" && value->arguments.empty()))) {
-      return false;
-    }
-    return IsDefaultEvaluated(column, expression::kUsesStatementTime) || MayUseTimeZone(*value);
+    if (value->name == "unix_timestamp" && value->arguments.empty()) return false;
+    return MayUseTimeZone(*value);
   }
 
   bool MayUseTimeZone(const sql::Expression& node) const {
@@ -389,7 +397,8 @@ class EffectChecker {
   const SourceStatement& statement_;
   const std::span<const std::string> tokens_;
   const SchemaChangeTarget& target_;
-  catalog::TablePointer table_;  // Of ALTER TABLE.
+  catalog::TablePointer table_;            // Of ALTER TABLE.
+  sql::CharacterSetOptions text_options_;  // Of the table or the database.
   std::vector<DefinedColumn> columns_;
   std::vector<DefinedColumn>
       new_defaults_;  // Of ALTER COLUMN; their definitions have no name or type.

@@ -1,15 +1,16 @@
 #include "binlog/source/source_connection.h"
 
+#include <absl/strings/numbers.h>
 #include <errmsg.h>
 #include <fmt/format.h>
 #include <mysql.h>
 #include <mysql/plugin_auth.h>
 
 #include <algorithm>
-#include <charconv>
 #include <condition_variable>
 #include <cstdlib>
 #include <cstring>
+#include <functional>
 #include <mutex>
 #include <span>
 #include <string_view>
@@ -115,33 +116,19 @@ Status Connect(const SourceOptions& options, MYSQL* client) {
   return mysql_query(client, kSessionSettings) == 0 ? OkStatus() : GetClientError(client);
 }
 
-// The log does not say what SYSTEM means, so this samples each month of the range of TIMESTAMP.
-std::optional<std::string> ReadSystemTimeZone(MYSQL* client) {
-  constexpr int kMonthCount = (2038 - 1970) * 12;
-  std::vector<std::string> offsets;
-  offsets.reserve(kMonthCount);
-  for (int month = 0; month < kMonthCount; ++month) {
-    offsets.push_back(fmt::format(
-        "TIMESTAMPDIFF(MINUTE, '{0}-{1}-15', CONVERT_TZ('{0}-{1}-15', '+00:00', 'SYSTEM'))",
-        1970 + month / 12, 1 + month % 12));
-  }
-  const std::string query = fmt::format("SELECT {}", fmt::join(offsets, ", "));
-  if (mysql_query(client, query.c_str()) != 0) return std::nullopt;
+StatusOr<std::vector<int>> QueryIntegers(MYSQL* client, const std::string& query) {
+  if (mysql_query(client, query.c_str()) != 0) return GetClientError(client);
   const std::unique_ptr<MYSQL_RES, decltype(&mysql_free_result)> result(mysql_store_result(client),
                                                                         mysql_free_result);
   MYSQL_ROW row = result == nullptr ? nullptr : mysql_fetch_row(result.get());
-  if (row == nullptr) return std::nullopt;
-  const std::span<char*> values(row, mysql_num_fields(result.get()));
-  const auto differs = [&](const char* value) {
-    return value == nullptr || std::strcmp(value, values[0]) != 0;
-  };
-  int16_t minutes = 0;
-  if (std::ranges::any_of(values, differs) ||
-      std::from_chars(values[0], values[0] + std::strlen(values[0]), minutes).ec != std::errc()) {
-    return std::nullopt;
+  if (row == nullptr) return GetClientError(client);
+  std::vector<int> numbers;
+  for (const char* text : std::span(row, mysql_num_fields(result.get()))) {
+    if (text == nullptr || !absl::SimpleAtoi(text, &numbers.emplace_back())) {
+      return MakeError(errors::kRetryable, "The source has not returned an integer");
+    }
   }
-  return fmt::format("{}{:02}:{:02}", minutes < 0 ? '-' : '+', std::abs(minutes) / 60,
-                     std::abs(minutes) % 60);
+  return numbers;
 }
 
 }  // namespace
@@ -168,7 +155,7 @@ class SourceConnection::Receiver {
     return std::exchange(events_, {});
   }
 
-  std::optional<std::string> GetSystemTimeZone() {
+  SystemTimeZone GetSystemTimeZone() {
     const std::lock_guard lock(mutex_);
     return system_time_zone_;
   }
@@ -178,7 +165,8 @@ class SourceConnection::Receiver {
     const std::unique_ptr<MYSQL, decltype(&mysql_close)> client(mysql_init(nullptr), mysql_close);
     TL_RETURN_IF_ERROR(Connect(options, client.get()));
     {
-      std::optional<std::string> time_zone = ReadSystemTimeZone(client.get());
+      TL_ASSIGN_OR_RETURN(SystemTimeZone time_zone,
+                          SystemTimeZone::Read(std::bind_front(QueryIntegers, client.get())));
       const std::lock_guard lock(mutex_);
       system_time_zone_ = std::move(time_zone);
     }
@@ -206,7 +194,7 @@ class SourceConnection::Receiver {
   std::vector<std::string> events_;
   size_t queued_size_ = 0;
   Status status_;
-  std::optional<std::string> system_time_zone_;
+  SystemTimeZone system_time_zone_;
 };
 
 SourceConnection::SourceConnection(SourceOptions options, const GtidSet& known_gtids)
@@ -223,7 +211,7 @@ StatusOr<std::vector<std::string>> SourceConnection::TakeEvents() {
   return receiver_->TakeEvents();
 }
 
-std::optional<std::string> SourceConnection::GetSystemTimeZone() const {
+SystemTimeZone SourceConnection::GetSystemTimeZone() const {
   return receiver_->GetSystemTimeZone();
 }
 

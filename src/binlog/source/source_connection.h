@@ -3,12 +3,12 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/gtid_set.h"
 #include "base/status.h"
+#include "binlog/source/system_time_zone.h"
 
 namespace twinleaf::binlog {
 
@@ -38,9 +38,8 @@ class SourceConnection {
   // supply the transactions.
   StatusOr<std::vector<std::string>> TakeEvents();
 
-  // Returns the UTC offset, such as "+05:30", that the source's time zone SYSTEM has at all times,
-  // or nothing. It is valid once an event has arrived.
-  std::optional<std::string> GetSystemTimeZone() const;
+  // It is valid once an event has arrived.
+  SystemTimeZone GetSystemTimeZone() const;
 
  private:
   class Receiver;

@@ -15,6 +15,7 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "binlog/event.h"
+#include "binlog/source/column_order.h"
 #include "binlog/source/schema_change_effect.h"
 #include "binlog/source/value_decoding.h"
 #include "sql/lexer.h"
@@ -462,6 +463,15 @@ Status SourceStatement::CheckKeepsRows() const {
     }
   }
   return OkStatus();
+}
+
+std::optional<OrderDifference> SourceStatement::FindOrderDifference(
+    const catalog::Catalog& catalog) const {
+  const std::string decoded_text = DecodeText(*this).value_or(text);
+  const auto parsed = sql::ParseStatement(decoded_text, {GetDialect(sql_mode_flags)});
+  const auto* change = parsed.ok() ? std::get_if<sql::DdlStatement>(&parsed->node) : nullptr;
+  if (change == nullptr) return std::nullopt;
+  return CompareColumnOrder(*this, *change, catalog);
 }
 
 StatusOr<std::string> SourceStatement::TranslateSchemaChange(

@@ -21,8 +21,16 @@ inline bool IsSystemDatabase(std::string_view name) { return name == "mysql" || 
 // What a schema change of the source meets in this cluster.
 struct SchemaChangeTarget {
   const catalog::Catalog& catalog;
-  bool has_source_time_zone = true;  // The change runs in the time zone of its session.
+  // The change runs in the time zone of its session, and not only with the UTC offset of its time.
+  bool has_source_time_zone = true;
   std::function<StatusOr<bool>(const catalog::Table&, std::string_view condition)> has_row;
+};
+
+// Another order of a table's columns, or of the members of an ENUM or SET. Row events show neither
+// without binlog_row_metadata = FULL.
+struct OrderDifference {
+  TableId table_id = 0;
+  std::string description;
 };
 
 // A statement of another server's binary log, with the settings of its session. MySQL does not log
@@ -45,6 +53,8 @@ struct SourceStatement {
   // Fails with error 1235 unless the statement is a schema change that can be omitted, because it
   // leaves the rows of the remaining tables in place.
   Status CheckKeepsRows() const;
+  // Compares a table that the statement defines or alters with that of `catalog`.
+  std::optional<OrderDifference> FindOrderDifference(const catalog::Catalog& catalog) const;
 
   catalog::TablePointer FindTable(const sql::TableName& table,
                                   const catalog::Catalog& catalog) const {

@@ -15,7 +15,7 @@ from tests.cluster.binary_log.replica import (
     wait_for_replica,
 )
 from tests.cluster.binary_log.test_migration import ignore_schema_changes
-from tests.cluster.harness import query
+from tests.cluster.harness import query, wait_until
 from tests.conftest import FIRST_PORT
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
@@ -77,6 +77,11 @@ def test_schema_change_that_its_settings_do_not_affect_is_applied(source, connec
             "t ADD h CHAR(1) DEFAULT '', ADD i TEXT DEFAULT '', ADD j JSON DEFAULT ''",
         ),
         ("@unused = 0", "t MODIFY id INT AUTO_INCREMENT"),
+        (
+            "default_collation_for_utf8mb4 = utf8mb4_general_ci",
+            "t ADD m TEXT CHARSET utf8mb4 NULL COLLATE utf8mb4_bin,"
+            " CHARACTER SET utf8mb4 ENGINE = InnoDB COLLATE utf8mb4_bin",
+        ),
         ("@unused = 0", "unfilled ADD id INT AUTO_INCREMENT PRIMARY KEY"),
     ]:
         run_with_setting(source, setting, f"ALTER TABLE {database}.{change}")
@@ -109,7 +114,15 @@ def test_system_time_zone_without_a_fixed_offset_stops_a_conversion(start_cluste
             "ALTER TABLE shop.t ADD created DATETIME DEFAULT (UTC_TIMESTAMP())",
             "ALTER TABLE shop.t ADD epoch BIGINT DEFAULT (UNIX_TIMESTAMP())",
             "ALTER TABLE shop.t ADD due TIMESTAMP DEFAULT '2030-01-01 00:00:00+02:00'",
-            "SET time_zone = '+00:00'",
+            "ALTER TABLE shop.t ADD added DATETIME DEFAULT CURRENT_TIMESTAMP",
+            # The last second of standard time, and the first one of daylight saving time.
+            "SET timestamp = 1711846799",
+            "ALTER TABLE shop.t ADD winter DATETIME DEFAULT CURRENT_TIMESTAMP",
+            "SET timestamp = 1711846800",
+            "ALTER TABLE shop.t ADD summer DATETIME DEFAULT CURRENT_TIMESTAMP",
+            "SET timestamp = 1719786600",
+            "ALTER TABLE shop.t ADD today DATE DEFAULT (CURRENT_DATE)",
+            "SET time_zone = '+00:00', timestamp = DEFAULT",
         )
         wait_for_replica(connection, source)
         assert_equal_rows(source, connection, "shop")
@@ -257,11 +270,52 @@ def test_value_that_its_column_would_change_stops_the_channel(
     assert "cannot store exactly" in wait_for_channel_error(connection, source)
 
 
-@known_bug("journal/bugs/open/channel-misses-differences-of-tables.md")
-def test_other_order_of_members_stops_the_channel_without_full_metadata(source, connection):
-    query(source, "CREATE TABLE t (kind ENUM('a', 'b'))")
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        ("ALTER TABLE t MODIFY kind ENUM('b', 'a')", "another type"),
+        ("ALTER TABLE t MODIFY low INT AFTER high", "another position"),
+        ("DROP TABLE t; CREATE TABLE t (kind ENUM('a'), high INT, low INT)", "another position"),
+    ],
+)
+def test_omitted_change_of_an_order_stops_the_channel_at_the_next_row(
+    source, connection, database, change, reason
+):
+    query(source, "CREATE TABLE t (kind ENUM('a', 'b'), low INT, high INT)")
     ignore_schema_changes(connection, source)
-    run_statements(source, "ALTER TABLE t MODIFY kind ENUM('b', 'a')", "INSERT INTO t VALUES ('a')")
+    run_statements(source, *change.split(";"), "INSERT INTO t SET kind = 'a', low = 1, high = 2")
+    assert reason in wait_for_channel_error(connection, source)
+    query(connection, "START REPLICA")
+    assert reason in wait_for_channel_error(connection, source)
+    run_statements(connection, *change.split(";"), "START REPLICA")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+def test_omitted_change_of_an_order_can_be_made_later(source, connection, database):
+    query(source, "CREATE TABLE t (id INT, kind ENUM('a', 'b'))")
+    ignore_schema_changes(connection, source)
+    change = "ALTER TABLE t MODIFY kind ENUM('b', 'a') FIRST"
+    query(source, change)
+    wait_until(
+        lambda: (
+            "another type" in get_status_row(connection, "SHOW REPLICA STATUS")["Last_IO_Error"]
+        ),
+        "the channel to report the difference",
+    )
+    query(connection, change)
+    wait_for_replica(connection, source)
+    query(source, "INSERT INTO t VALUES ('a', 1)")
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+@known_bug("journal/bugs/open/channel-misses-differences-of-tables.md")
+def test_table_that_was_created_with_another_order_stops_the_channel(source, connection):
+    query(source, "CREATE TABLE t (kind ENUM('a', 'b'))")
+    wait_for_replica(connection, source)
+    run_statements(connection, "DROP TABLE t", "CREATE TABLE t (kind ENUM('b', 'a'))")
+    query(source, "INSERT INTO t VALUES ('a')")
     has_stopped = wait_for_channel_error(connection, source)
     rows = query(connection, "SELECT * FROM t")
     assert_known_bug_fixed(has_stopped or rows == [("a",)], f"the table has {rows}")

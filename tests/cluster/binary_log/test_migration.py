@@ -25,7 +25,6 @@ from tests.cluster.binary_log.test_mysql_replica import (
 )
 from tests.cluster.harness import HOST, query, run_program, wait_until
 from tests.conftest import FIRST_PORT
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 CLIENT_OPTIONS = ["--no-defaults", f"-h{HOST}", "-uroot"]
 SHARD_TABLES = [
@@ -39,7 +38,10 @@ CASCADING_KEY = "FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"
 INDEXED_EXPRESSIONS = """a + 1; t + 1; t * t; ABS(a); -t; a % 7; YEAR(d); MONTH(d); LENGTH(h);
     b IS NULL; LOWER(h); CONCAT(a, h); UNHEX(MD5(h)); m / 3; ROUND(m); FLOOR(m); ABS(f); DATE(d);
     CAST(h AS CHAR(20)); CAST(a AS UNSIGNED); COALESCE(t, 0); IF(a, 1, NULL); CRC32(h); a DIV 2;
-    TO_DAYS(d); IFNULL(h, ''); a & 1; CASE WHEN a THEN b END; b > 1""".split(";")
+    TO_DAYS(d); IFNULL(h, ''); a & 1; CASE WHEN a THEN b END; b > 1; BIT_LENGTH(h); FIELD(h, 'X');
+    TIME_TO_SEC(d); EXTRACT(YEAR_MONTH FROM d); EXTRACT(DAY_SECOND FROM d); INTERVAL(a, 1, 2);
+    EXTRACT(MICROSECOND FROM d); IS_IPV4(d); YEAR(d) * 100 + MONTH(d); LENGTH(h) + 1; JSON_VALID(h);
+    DATEDIFF(d, d) * 1000; JSON_LENGTH(CAST(a AS JSON))""".split(";")
 
 
 def get_checksums(connection, *tables):
@@ -625,18 +627,41 @@ def test_newer_dump_is_refused_while_another_one_is_loading(start_cluster):
         set_position(second, 17)
 
 
-@known_bug("journal/bugs/open/newer-dump-skips-rows-of-empty-tables.md")
 def test_newer_dump_does_not_make_a_channel_skip_rows_of_empty_tables(start_cluster, mysql):
     with start_cluster(aggregators=1, leaves=2, partitions=2).connect() as connection:
         for statement in ("DATABASE unfilled", "DATABASE later", "TABLE unfilled.t (id INT)"):
             query(mysql, f"CREATE {statement}")
+        query(mysql, "CREATE TABLE unfilled.unused (id INT)")
         load_dump(connection.port, dump_database(mysql.port, "unfilled"))
         query(mysql, "INSERT INTO unfilled.t VALUES (1)")
-        with contextlib.suppress(RuntimeError):
-            load_dump(connection.port, dump_database(mysql.port, "later"))
-        follow_server(connection, mysql, "")
+        load_dump(connection.port, dump_database(mysql.port, "later"))
+        with pytest.raises(pymysql.MySQLError, match=r"3546.*would skip.*`unfilled`"):
+            follow_server(connection, mysql, "")
+        load_dump(connection.port, dump_database(mysql.port, "unfilled", "--no-create-info"))
+        query(connection, "START REPLICA")
+        query(mysql, "INSERT INTO unfilled.t VALUES (2)")
         wait_for_replica(connection, mysql)
-        assert_known_bug_fixed(query(connection, "SELECT * FROM unfilled.t"), "the row is missing")
+        assert_equal_rows(mysql, connection, "unfilled")
+
+
+def test_operator_can_confirm_that_an_older_table_lacks_no_rows(start_cluster, mysql):
+    with start_cluster(aggregators=1, leaves=2, partitions=2).connect() as connection:
+        for statement in (
+            f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '{HOST}', SOURCE_PORT = {mysql.port}",
+            "SET sql_log_bin = 0",
+            f"SET GLOBAL gtid_purged = '+{UUID}:1-3'",
+            "CREATE DATABASE shop",
+            "CREATE TABLE shop.t (id INT)",
+            f"SET GLOBAL gtid_purged = '+{UUID}:1-5'",
+            "SET sql_log_bin = 1",
+        ):
+            query(connection, statement)
+        confirmation = f"SET GLOBAL gtid_purged = '+{UUID}:4-5'"
+        with pytest.raises(pymysql.MySQLError) as refusal:
+            query(connection, "START REPLICA")
+        assert confirmation in refusal.value.args[1]
+        query(connection, confirmation)
+        query(connection, "START REPLICA")
 
 
 def test_channel_omits_the_transactions_of_its_own_cluster(start_cluster, mysql):

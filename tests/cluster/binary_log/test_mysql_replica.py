@@ -431,11 +431,12 @@ def test_replica_can_have_its_own_auto_increment_index(
             id="rebuild",
             marks=known_bug("journal/bugs/open/rebuild-recomputes-stored-columns.md"),
         ),
+        pytest.param("Europe/Berlin", "UPDATE t SET ends = '2020-07-05'", id="two-offsets"),
         pytest.param(
-            "Europe/Berlin",
-            "UPDATE t SET ends = '2020-07-05'",
-            id="two-offsets",
-            marks=known_bug("journal/bugs/open/row-with-two-utc-offsets.md"),
+            "Australia/Lord_Howe",
+            "INSERT INTO t (id, starts, ends) VALUES (2, '2020-07-05', '2020-01-05'),"
+            " (3, '2020-07-05', NULL)",
+            id="two-offsets-and-one",
         ),
     ],
 )
@@ -547,6 +548,18 @@ def test_replica_accepts_the_logged_changes(connection, database, compare_replic
     for statement in CHANGES_BY_NAME[name]:
         query(connection, statement.format(database=database))
     compare_replica()
+
+
+def test_invalid_view_has_the_same_error_on_the_replica(connection, database, replica):
+    for statement in CHANGES_BY_NAME["view-renamed-with-its-table"][:3]:
+        query(connection, statement)
+    wait_for_replica(replica, connection)
+    errors = set()
+    for server in (connection, replica):
+        with pytest.raises(pymysql.MySQLError, match="1356") as error:
+            query(server, f"SELECT * FROM {database}.old_v")
+        errors.add(error.value.args)
+    assert len(errors) == 1
 
 
 @pytest.mark.parametrize(
