@@ -139,7 +139,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
-- [A newer dump makes a channel skip the rows of tables that were empty (open)](bugs/open/newer-dump-skips-rows-of-empty-tables.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [Release 0.4.0 cannot alter a table with an index that only 0.4.1 accepts (open)](bugs/open/old-release-cannot-alter-table-with-new-index.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
@@ -150,7 +149,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A dropped account runs a statement through a removed aggregator (open)](bugs/open/removed-aggregator-outlives-drop-user.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
-- [A MySQL replica computes other values for a row with two UTC offsets (open)](bugs/open/row-with-two-utc-offsets.md)
 - [A damaged checkpoint keeps a RocksDB leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
@@ -490,6 +488,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A running channel lost its password in a rotation of the cluster's secret](bugs/fixed/replication/channel-loses-password-after-rotation.md)
 - [A channel misjudged which schema changes depend on the time zone](bugs/fixed/replication/channel-misjudges-time-zone-dependence.md)
 - [A channel stalled without the account that started it](bugs/fixed/replication/channel-of-dropped-account.md)
+- [A channel stored other values after it had omitted a change of an order](bugs/fixed/replication/channel-omits-change-of-order.md)
 - [A channel computed other values for STORED columns](bugs/fixed/replication/channel-recomputes-stored-columns.md)
 - [A channel stopped at text that the source converted without loss](bugs/fixed/replication/channel-refuses-lossless-text.md)
 - [A channel applied the cluster's own transactions again](bugs/fixed/replication/channel-repeats-own-transactions.md)
@@ -497,6 +496,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A channel rounded numbers and dropped trailing spaces](bugs/fixed/replication/channel-rounds-values.md)
 - [A channel ran cascades that its source did not](bugs/fixed/replication/channel-runs-cascades-that-source-lacks.md)
 - [A channel stopped at harmless types and statements](bugs/fixed/replication/channel-stopped-at-harmless-differences.md)
+- [A channel stopped at two harmless schema changes](bugs/fixed/replication/channel-stops-at-current-time-default.md)
 - [A channel stopped at values of FLOAT(M,D) that its source had stored](bugs/fixed/replication/channel-stops-at-float-with-scale.md)
 - [A channel stopped at the views of Twinleaf's own binary log](bugs/fixed/replication/channel-stops-at-invoker-view.md)
 - [A large or deep JSON document stopped a channel](bugs/fixed/replication/channel-stops-at-json-document.md)
@@ -504,6 +504,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [CHECKSUM TABLE differed from MySQL's for equal rows](bugs/fixed/replication/checksum-differs-from-mysql.md)
+- [CHECKSUM TABLE differed from MySQL's for indexes on some integer functions](bugs/fixed/replication/checksum-of-integer-functions.md)
 - [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
 - [One damaged block ended the binary log](bugs/fixed/replication/damaged-block-ends-binary-log.md)
 - [A solo leaf with a damaged block is never replaced](bugs/fixed/replication/damaged-solo-leaf-blocks-takeover.md)
@@ -518,6 +519,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The binary log dropped an index that a replica did not have](bugs/fixed/replication/log-drops-index-that-replica-lacks.md)
 - [A large or slow load ended the binary log](bugs/fixed/replication/long-load-ends-binary-log.md)
 - [The output of mysqlbinlog failed at CREATE DATABASE](bugs/fixed/replication/mysqlbinlog-replay-fails.md)
+- [A newer dump made a channel skip the rows of tables that were empty](bugs/fixed/replication/newer-dump-skips-rows-of-empty-tables.md)
 - [A paused aggregator stopped a channel](bugs/fixed/replication/paused-aggregator-stops-channel.md)
 - [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
@@ -526,6 +528,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A MySQL replica evaluated checks in UTC](bugs/fixed/replication/replica-evaluates-checks-in-utc.md)
 - [A replica resumed in a new binary log](bugs/fixed/replication/replica-resumes-in-new-log.md)
 - [CHECK REPLICAS reported equal copies as different during an index build](bugs/fixed/replication/replicas-differ-during-index-build.md)
+- [A MySQL replica computed other values for a row with two UTC offsets](bugs/fixed/replication/row-with-two-utc-offsets.md)
 - [A leaf filled its disk with a saved copy, and never started again](bugs/fixed/replication/saved-copy-fills-disk.md)
 - [A diverged copy was never rebuilt although its saved file fitted](bugs/fixed/replication/saved-copy-needs-double-space.md)
 - [After a second dump, a channel skipped transactions](bugs/fixed/replication/second-dump-skips-transactions.md)
