@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "aggregator/accounts/foreign_roles.h"
 #include "base/errors.h"
 #include "io/await_callback.h"
 
@@ -40,6 +41,9 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
            [this](const catalog::Table& table) { return expiration_control_.IsPaused(table); },
            [this](const catalog::Table& table) {
              return expiration_control_.HasRemotePause(table);
+           },
+           [](const topology::CatalogState& standby, topology::CatalogState& source) {
+             return RemoveForeignRoles(standby, source).status();
            }},
           /*runs_jobs=*/index == 0) {
   DecodeMetadata();

@@ -55,7 +55,8 @@ StatusOr<View> DecodeView(std::string_view bytes) {
             .creator_name = input.creator_name(),
             .creator_host = input.creator_host(),
             .has_unqualified_names = input.has_unqualified_names(),
-            .is_creator_current_user = input.is_creator_current_user()};
+            .is_creator_current_user = input.is_creator_current_user(),
+            .is_restored = input.is_restored()};
   if (!input.collation().empty()) {
     TL_ASSIGN_OR_RETURN(view.collation, FindCollation(input.collation()));
   }
@@ -75,7 +76,9 @@ View DescribeView(const MaterializedView& materialized, const Table& table) {
             .creator_host = materialized.creator_host,
             .collation = materialized.collation,
             .materialized_table_id = table.id};
-  if (!view.creator_host.empty()) view.sources.emplace_back(table.database, table.name);
+  if (!view.creator_host.empty() && !materialized.is_restored) {
+    view.sources.emplace_back(table.database, table.name);
+  }
   return view;
 }
 
@@ -275,6 +278,7 @@ void CatalogEditor::PutView(const View& view) {
   if (view.collation) output.set_collation(std::string(GetCollationInfo(*view.collation).name));
   output.set_has_unqualified_names(view.has_unqualified_names);
   output.set_is_creator_current_user(view.is_creator_current_user);
+  output.set_is_restored(view.is_restored);
   output.set_creator_name(view.creator_name);
   output.set_creator_host(view.creator_host);
   for (const auto& [database, name] : view.sources) {

@@ -44,6 +44,8 @@ struct View {
   // Unset in a view from before cluster_version::kSafetyFixes. There CURRENT_USER() is the reader,
   // by whom the view may filter its rows.
   bool is_creator_current_user = false;
+  // Set by RESTORE since that version. The creator need not exist unless the view has `sources`.
+  bool is_restored = false;
 };
 
 // Names of databases, tables and views are case-sensitive.

@@ -31,6 +31,7 @@ void EncodeMaterializedView(const MaterializedView& view, stored::MaterializedVi
   output.set_allows_zero_date_parts(view.allows_zero_date_parts);
   output.set_creator_name(view.creator_name);
   output.set_creator_host(view.creator_host);
+  output.set_is_restored(view.is_restored);
 }
 
 StatusOr<MaterializedView> DecodeMaterializedView(const stored::MaterializedView& input) {
@@ -50,7 +51,8 @@ StatusOr<MaterializedView> DecodeMaterializedView(const stored::MaterializedView
       .allows_zero_dates = input.allows_zero_dates(),
       .allows_zero_date_parts = input.allows_zero_date_parts(),
       .creator_name = input.creator_name(),
-      .creator_host = input.creator_host()};
+      .creator_host = input.creator_host(),
+      .is_restored = input.is_restored()};
 }
 
 }  // namespace twinleaf::catalog

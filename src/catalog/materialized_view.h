@@ -38,9 +38,11 @@ struct MaterializedView {
   TimeZone time_zone;
   bool allows_zero_dates = false;
   bool allows_zero_date_parts = false;
-  // Empty after a RESTORE.
+  // Empty after a RESTORE before cluster_version::kSafetyFixes.
   std::string creator_name;
   std::string creator_host;
+  // Set by later ones. The creator then needs no privilege, and need not exist.
+  bool is_restored = false;
 };
 
 void EncodeMaterializedView(const MaterializedView& view, stored::MaterializedView& output);

@@ -56,6 +56,10 @@ struct Resources {
   // that only other nodes know. The second needs a fiber. Required on a thread that runs jobs.
   std::function<bool(const catalog::Table&)> is_expiration_paused;
   std::function<bool(const catalog::Table&)> has_remote_expiration_pause;
+  // Changes the accounts of `source` that would gain privileges beside those of `standby`. Required
+  // on a thread that runs jobs.
+  std::function<Status(const topology::CatalogState& standby, topology::CatalogState& source)>
+      restrict_source_accounts;
   // SchemaService sets it. See AccessStorage().
   io::FiberGroup* storage_fibers = nullptr;
 };

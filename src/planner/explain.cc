@@ -220,7 +220,12 @@ class Explainer {
     const auto format_requirement = [](const plan::ViewScan::Requirement& required) {
       return Format(required.value) + " = " + Format(required.constant);
     };
-    AddLine("ViewScan " + scan.definition.view().name +
+    const std::string& name = scan.definition.view().name;
+    if (context_.visibility != nullptr &&
+        !context_.visibility->CheckVisible({scan.definition.table->database, name}).ok()) {
+      return AddLine("ViewScan fallback:", {scan.fallback});
+    }
+    AddLine("ViewScan " + name +
                 FormatProperty("requires", FormatList(scan.requirements, format_requirement)) +
                 FormatProperty("ranges",
                                FormatRanges(scan.key_ranges, scan.definition.MakeKeyTable(), 0)) +

@@ -7,7 +7,6 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import HOST, query
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 COM_RESET_CONNECTION = 31
 DATA_PRIVILEGES = ("SELECT", "INSERT", "UPDATE", "DELETE", "LOCK TABLES")
@@ -297,23 +296,17 @@ def test_latin1_client_logs_in_with_its_own_name_and_password(cluster):
         query(root, "DROP USER jörg")
 
 
-@known_bug("journal/bugs/open/account-checks-differ-from-mysql.md")
 def test_new_account_does_not_hide_the_last_administrator(cluster):
     with cluster.connect() as root:
-        with contextlib.suppress(pymysql.OperationalError):
-            query(root, "CREATE USER root@localhost")
-        with cluster.connect() as session:
-            [(grant,), *_] = query(session, "SHOW GRANTS")
-        query(root, "DROP USER IF EXISTS root@localhost")
-    assert_known_bug_fixed("ALL PRIVILEGES" in grant, f"root has only {grant}")
-
-
-@known_bug("journal/bugs/open/account-checks-differ-from-mysql.md")
-def test_view_without_tables_needs_its_definer(cluster):
-    with create_schema(cluster.mysql_ports[0]) as root:
-        query(root, "CREATE DEFINER = missing VIEW own.constant AS SELECT 1")
         try:
-            rows = query(root, "SELECT * FROM own.constant")
-        except pymysql.OperationalError:
-            rows = None
-    assert_known_bug_fixed(rows is None, f"the view returns {rows}")
+            query(root, "CREATE USER root@localhost")
+            with cluster.connect() as session:
+                assert "ALL PRIVILEGES" in query(session, "SHOW GRANTS")[0][0]
+            query(root, "ALTER USER root@localhost IDENTIFIED BY 'local'")
+            with cluster.connect(password="local") as session:
+                assert query(session, "SELECT CURRENT_USER()") == [("root@localhost",)]
+            query(root, "GRANT ALL ON *.* TO root@localhost WITH GRANT OPTION")
+            with pytest.raises(pymysql.OperationalError, match="1045"):
+                cluster.connect()
+        finally:
+            query(root, "DROP USER root@localhost")

@@ -79,6 +79,11 @@ size_t GetSpecificity(const Account::Grant& grant) {
   return prefix.has_wildcard ? 1 + prefix.text.size() : SIZE_MAX;
 }
 
+bool AdmitsHost(const Account& account, std::string_view client_host) {
+  return account.host() == "localhost" ? IsLoopbackHost(client_host)
+                                       : MatchPattern(client_host, account.host());
+}
+
 std::string QuoteObject(std::string_view name) {
   return name == kAnyObject ? std::string(name) : sql::QuoteIdentifier(name);
 }
@@ -313,6 +318,7 @@ StatusOr<AccountDirectory> AccountDirectory::Decode(const topology::CatalogState
     if (!key.starts_with(kAccountPrefix)) continue;
     TL_ASSIGN_OR_RETURN(directory.accounts_[key], catalog::ParseEntry<Account>(bytes));
     UpgradeAccount(directory.accounts_[key]);
+    if (IsAdministrator(directory.accounts_[key])) directory.administrator_keys_.push_back(key);
   }
   return directory;
 }
@@ -372,7 +378,9 @@ StatusOr<const Account*> AccountDirectory::GetCreator(const catalog::View& view)
 }
 
 Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const {
-  if (view.sources.empty()) return OkStatus();
+  // An older view without sources may be a restored one.
+  if (view.sources.empty() && (view.is_restored || !view.is_creator_current_user))
+    return OkStatus();
   TL_ASSIGN_OR_RETURN(const Account* creator, GetCreator(view));
   for (const auto& [database, name] : view.sources) {
     if (GetPrivileges(*creator, database, name) & privilege::kSelect) continue;
@@ -396,13 +404,24 @@ const Account* AccountDirectory::FindForLogin(std::string_view name,
   for (auto entry = accounts_.lower_bound(prefix);
        entry != accounts_.end() && entry->first.starts_with(prefix); ++entry) {
     const Account& account = entry->second;
-    const bool is_match = account.host() == "localhost" ? IsLoopbackHost(client_host)
-                                                        : MatchPattern(client_host, account.host());
-    if (is_match && (best == nullptr || get_specificity(account) > get_specificity(*best))) {
+    if (AdmitsHost(account, client_host) &&
+        (best == nullptr || get_specificity(account) > get_specificity(*best))) {
       best = &account;
     }
   }
   return best;
+}
+
+const Account* AccountDirectory::FindHiddenAdministrator(std::string_view name,
+                                                         std::string_view client_host) const {
+  const Account* hidden = nullptr;
+  for (const std::string& key : administrator_keys_) {
+    const Account& account = accounts_.at(key);
+    if (account.is_locked() || !AdmitsHost(account, client_host)) continue;
+    if (FindForLogin(account.name(), client_host) == &account) return nullptr;
+    if (account.name() == name) hidden = &account;
+  }
+  return hidden;
 }
 
 }  // namespace twinleaf::aggregator

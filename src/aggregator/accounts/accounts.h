@@ -130,6 +130,10 @@ class AccountDirectory {
   // Returns the most specific account that admits `name` from the IP address `client_host`.
   const Account* FindForLogin(std::string_view name, std::string_view client_host) const;
 
+  // Returns an administrator `name` that admits `client_host`, if more specific accounts keep all
+  // administrators from that address. Otherwise returns null.
+  const Account* FindHiddenAdministrator(std::string_view name, std::string_view client_host) const;
+
   // Returns the account that DEFINER = `name`@`host` denotes, or null. As in MySQL, `host` can also
   // match the host pattern of an account.
   const Account* FindDefiner(std::string_view name, std::string_view host) const;
@@ -154,6 +158,7 @@ class AccountDirectory {
 
  private:
   std::map<std::string, Account> accounts_;  // By MakeAccountKey().
+  std::vector<std::string> administrator_keys_;
 };
 
 }  // namespace twinleaf::aggregator

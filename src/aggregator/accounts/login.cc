@@ -34,6 +34,19 @@ mysql::ScrambleResult VerifyAccount(const Account* account, std::string_view non
   return secondary == mysql::ScrambleResult::kRejected ? primary : secondary;
 }
 
+// A new account such as root@localhost must not lock out an administrator that cannot log in from
+// another address, because it has no password or the cluster has no secret.
+const Account* FindLockedOutAdministrator(const mysql::LoginRequest& request,
+                                          const Identity& identity, const Metadata& metadata,
+                                          const ServerOptions& options) {
+  if (!IsLoopbackHost(identity.client_host)) return nullptr;
+  const Account* hidden =
+      metadata.accounts.FindHiddenAdministrator(request.user, identity.client_host);
+  const bool is_locked_out = hidden != nullptr && (hidden->password_record().empty() ||
+                                                   options.get_cluster_secrets().primary.empty());
+  return is_locked_out ? hidden : nullptr;
+}
+
 // The full exchange of caching_sha2_password, in which the client sends the password itself.
 StatusOr<bool> RequestPassword(const Account& account, SqlThread& thread, ClientChannel& channel) {
   channel.Send(mysql::WriteAuthenticationProgress,
@@ -74,6 +87,9 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
   // The account may just have been created or changed through another aggregator.
   do {
     metadata = thread.GetMetadata();
+    account = FindLockedOutAdministrator(request, *identity, *metadata, thread.options());
+    result = VerifyAccount(account, nonce, scramble, *identity, thread.options());
+    if (result == mysql::ScrambleResult::kAccepted) break;
     account = FindAccount(request, *identity, *metadata);
     result = VerifyAccount(account, nonce, scramble, *identity, thread.options());
   } while (result == mysql::ScrambleResult::kRejected &&

@@ -3,32 +3,12 @@
 #include <vector>
 
 #include "aggregator/accounts/accounts.h"
+#include "aggregator/accounts/foreign_roles.h"
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 
 namespace twinleaf::aggregator {
-namespace {
-
-// A role's name may by now belong to another account, whose privileges `account` never had.
-void RemoveForeignRoles(const AccountDirectory& backup, const AccountDirectory& current,
-                        Account& account, std::vector<Status>& warnings) {
-  for (const AccountName& name : ListGrantedRoles(account)) {
-    const Account* former = backup.Find(name.user, name.host);
-    const Account* role = current.Find(name.user, name.host);
-    if (former == nullptr || role == nullptr || (role->id() != 0 && role->id() == former->id()) ||
-        FormatGrants(*role, *role) == FormatGrants(*former, *former)) {
-      continue;
-    }
-    RemoveRole(name, account);
-    warnings.push_back(
-        MakeError(errors::kRoleNotGranted,
-                  "{} is not granted to {}, because that name belongs to another account now",
-                  name.Quote(), AccountName{account.name(), account.host()}.Quote()));
-  }
-}
-
-}  // namespace
 
 StatusOr<std::map<std::string, std::string>> ExportAccounts(Session& session) {
   session.SynchronizeMetadata();

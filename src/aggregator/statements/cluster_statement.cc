@@ -198,6 +198,23 @@ Status WaitForClusterVersion(Session& session) {
   }
 }
 
+// Returns once each node that answers has this thread's map, and so refuses a removed aggregator.
+Status WaitForMapToSpread(Session& session) {
+  SqlThread& thread = session.thread();
+  const uint64_t version = thread.control().GetMap()->version();
+  const MonotonicTime deadline = thread.GetTime() + kProgressTimeout;
+  const auto is_outdated = [version](const auto& entry) { return entry.second < version; };
+  while (std::ranges::any_of(thread.QueryClusterStatus().map_versions, is_outdated)) {
+    if (thread.GetTime() > deadline) {
+      session.evaluation().warnings.Add(
+          MakeError(errors::kInternal, "Some nodes do not have map version {} yet", version));
+      break;
+    }
+    TL_RETURN_IF_ERROR(session.Sleep(kProgressInterval));
+  }
+  return OkStatus();
+}
+
 void AddLogEnds(const topology::ClusterStatus& status, topology::NodeChange& change) {
   for (const topology::PartitionStatus& partition : status.partitions) {
     for (const auto& [node_id, copy] : partition.copies) {
@@ -389,8 +406,9 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),
                session.statement_text());
   if (statement.kind == Kind::kFinalizeUpgrade) return WaitForClusterVersion(session);
-  if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kRemoveAggregator ||
-      statement.kind == Kind::kStartStandby || statement.kind == Kind::kPromoteStandby) {
+  if (statement.kind == Kind::kRemoveAggregator) return WaitForMapToSpread(session);
+  if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kStartStandby ||
+      statement.kind == Kind::kPromoteStandby) {
     return OkStatus();
   }
   TL_RETURN_IF_ERROR(WaitUntilSettled(statement, *before, session));

@@ -12,9 +12,25 @@
 namespace twinleaf::aggregator {
 namespace {
 
-bool IsKeyViolation(uint16_t code) {
+// Such an error quotes a value, and does not name its table.
+bool IsValueError(uint16_t code) {
+  return code == errors::kIncorrectValue.number || code == errors::kIncorrectColumnValue.number ||
+         code == errors::kIncorrectFunctionValue.number || code == errors::kResultOutOfRange.number;
+}
+
+bool CanRevealChild(uint16_t code) {
   return code == errors::kDuplicateEntry.number || code == errors::kRowIsReferenced.number ||
-         code == errors::kNoReferencedRow.number;
+         code == errors::kNoReferencedRow.number || IsValueError(code);
+}
+
+// Returns whether the action of a foreign key can evaluate an expression on a row of `child`.
+bool EvaluatesExpressions(const catalog::Table& child) {
+  return std::ranges::any_of(child.columns, &catalog::Column::IsGenerated) &&
+         std::ranges::any_of(child.foreign_keys, [](const catalog::ForeignKey& key) {
+           using enum catalog::ReferentialAction;
+           return key.on_delete == kSetNull || key.on_update == kSetNull ||
+                  key.on_update == kCascade;
+         });
 }
 
 // Returns the other tables that reference those which `uses` update or delete, at any depth.
@@ -39,11 +55,15 @@ std::vector<catalog::TablePointer> ListChildTables(std::span<const planner::Tabl
 
 // Returns nothing if `account` may see all of `message`. Leaves of any release format it, so only
 // its text tells the table.
-std::optional<std::string> RedactMessage(std::string_view message,
+std::optional<std::string> RedactMessage(uint16_t code, std::string_view message,
                                          std::span<const catalog::TablePointer> children,
                                          const Account& account) {
   for (const catalog::TablePointer& child : children) {
     if (GetPrivileges(account, child->database, child->name) & privilege::kSelect) continue;
+    if (IsValueError(code)) {
+      if (!EvaluatesExpressions(*child)) continue;
+      return "An expression of the statement, or of a child table, got an incorrect value";
+    }
     if (message.find(fmt::format("' for key '{}.", child->name)) != std::string_view::npos) {
       return "The action of a foreign key would lead to a duplicate entry in a child table";
     }
@@ -60,23 +80,24 @@ std::optional<std::string> RedactMessage(std::string_view message,
 Status RedactChildTables(const Status& status, std::span<const planner::TableUse> uses,
                          Session& session) {
   WarningList& warnings = session.evaluation().warnings;
-  const bool is_violation = !status.ok() && IsKeyViolation(GetErrorCode(status).number);
-  if (!is_violation && std::ranges::none_of(warnings.stored(), IsKeyViolation, &Warning::code)) {
+  const bool can_reveal = !status.ok() && CanRevealChild(GetErrorCode(status).number);
+  if (!can_reveal && std::ranges::none_of(warnings.stored(), CanRevealChild, &Warning::code)) {
     return status;
   }
   const auto children = ListChildTables(uses, *session.metadata().catalog);
   if (children.empty()) return status;
   const WarningList original = std::exchange(warnings, {});
   for (Warning warning : original.stored()) {
-    if (IsKeyViolation(warning.code)) {
-      warning.message =
-          RedactMessage(warning.message, children, session.account()).value_or(warning.message);
+    if (CanRevealChild(warning.code)) {
+      warning.message = RedactMessage(warning.code, warning.message, children, session.account())
+                            .value_or(warning.message);
     }
     warnings.Add(std::move(warning));
   }
   while (warnings.count() < original.count()) warnings.Add(Warning{});  // These are only counted.
-  if (!is_violation) return status;
-  const auto message = RedactMessage(GetMessage(status), children, session.account());
+  if (!can_reveal) return status;
+  const auto message =
+      RedactMessage(GetErrorCode(status).number, GetMessage(status), children, session.account());
   return message ? MakeErrorFromText(GetErrorCode(status), *message) : status;
 }
 

@@ -196,6 +196,7 @@ Status GeneratedTableReader::Scan(const catalog::Table& table,
     TL_RETURN_IF_ERROR(transaction.PrepareStatement(/*is_write=*/false));
     if (transaction.IsOpen()) TL_RETURN_IF_ERROR(transaction.data().AcquireTransactionSnapshot());
   }
+  if (table.name == "SCHEMA_JOBS") TL_RETURN_IF_ERROR(session_->ConfirmAccount());
   Status status = OpenSchema(true).Scan(table, [&](RowView row) -> Status {
     TL_RETURN_IF_ERROR(CheckCatalog());
     return consume(row);

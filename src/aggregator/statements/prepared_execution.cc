@@ -136,7 +136,13 @@ StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& se
   }
   if (!prepared.is_data_statement) return plan;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
-    TL_ASSIGN_OR_RETURN(plan, FindDescription(prepared, MakePlanContext(session, {}), session));
+    StatusOr<PlanPointer> description =
+        FindDescription(prepared, MakePlanContext(session, {}), session);
+    // An error can describe a table too.
+    if (!description.ok() || !(*description)->table_uses.empty()) {
+      TL_RETURN_IF_ERROR(session.ConfirmAccount());
+    }
+    TL_ASSIGN_OR_RETURN(plan, std::move(description));
     return CheckPlanPrivileges(*plan, session);
   }));
   return plan;

@@ -155,8 +155,17 @@ AccountName ChooseDefiner(const sql::DdlStatement& statement, Session& session) 
   if (view == nullptr || (!keeps_definer && view->definer_name.empty()))
     return GetName(session.account());
   session.SynchronizeMetadata();
-  if (!CheckPrivileges(session.account(), privilege::kSuper).ok())
-    return GetName(session.account());
+  if (!CheckPrivileges(session.account(), privilege::kSuper).ok()) {
+    // MySQL refuses the statement, but release 0.4.0 loads such dumps.
+    const Account& account = session.account();
+    if (!keeps_definer && view->definer_name != account.name()) {
+      session.evaluation().warnings.Add(
+          MakeError(errors::kPrivilegeRequired,
+                    "The definer of view '{}' is '{}'@'{}'; naming another account needs SUPER",
+                    view->view.name, account.name(), account.host()));
+    }
+    return GetName(account);
+  }
   if (keeps_definer) {
     const Account* definer = FindDefiner(view->view, session);
     return GetName(definer == nullptr ? session.account() : *definer);

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "aggregator/accounts/foreign_roles.h"
 #include "aggregator/statements/account_backup.h"
 #include "archive/recovery_point.h"
 #include "base/errors.h"
@@ -131,6 +132,7 @@ Status StartStandby(const std::string& location, Session& session) {
 Status PromoteStandby(Session& session) {
   session.SynchronizeMetadata();
   TL_ASSIGN_OR_RETURN(const auto state, ddl::ReadStandbyState(GetCatalogState(session)));
+  const topology::CatalogState standby_catalog = GetCatalogState(session);
   TL_RETURN_IF_ERROR(SetPromotionRequest(true, session));
   if (Status status = WaitForPromotion(session); !status.ok()) {
     if (SetPromotionRequest(false, session).ok()) return status;
@@ -146,6 +148,10 @@ Status PromoteStandby(Session& session) {
   };
   AddWarning(ReadSource(state.location(), session, check_archive), session);
   AddWarning(CheckPasswordsAreReadable(GetCatalogState(session), session), session);
+  if (auto source = ReadSource(state.location(), session, ReadLatestCatalog); source.ok()) {
+    TL_ASSIGN_OR_RETURN(const auto warnings, RemoveForeignRoles(standby_catalog, *source));
+    for (const Status& warning : warnings) AddWarning(warning, session);
+  }
   const auto progress = ddl::ListStandbyProgress(GetResources(session));
   if (!progress.ok()) return OkStatus();
   session.evaluation().warnings.Add(

@@ -119,7 +119,10 @@ class Restorer {
     table.version = 1;
     if (statement_.table) table.materialized_views.clear();
     // The creator may not exist in this cluster.
-    for (auto& view : table.materialized_views) view.creator_name = view.creator_host = "";
+    for (catalog::MaterializedView& view : table.materialized_views) {
+      view.is_restored = builder.session().active_version >= cluster_version::kSafetyFixes;
+      if (!view.is_restored) view.creator_name = view.creator_host = "";
+    }
     ReplaceStorage(table, builder);
     for (size_t i = 1; i < table.indexes.size(); ++i) {
       catalog::Index& index = table.indexes[i];
@@ -333,6 +336,7 @@ class Restorer {
     for (auto [view_name, view] : source.views) {
       // The creator may not exist in this cluster.
       std::erase_if(view.sources, [&](const auto& table) { return table.first == source.name; });
+      view.is_restored = builder.session().active_version >= cluster_version::kSafetyFixes;
       view.database = name_;
       view.default_database = rename_database(view.default_database);
       TL_ASSIGN_OR_RETURN(const sql::QueryPointer query, sql::ParseQuery(view.query));

@@ -157,6 +157,7 @@ class Renamer {
   // at all. Their exemption from the definer's privileges must not move to another database.
   void AddOmittedSources(catalog::View& view) const {
     const SessionContext& session = builder_.session();
+    view.is_restored = false;
     if (view.creator_name.empty()) {
       view.creator_name = session.account_name;
       view.creator_host = session.account_host;
@@ -193,7 +194,9 @@ class Renamer {
       if (id == old_table.id) SetTableName(to, *changed);
       for (catalog::MaterializedView& view : changed->materialized_views) {
         // As in AddOmittedSources().
-        if (changed->database == table->database || !view.creator_name.empty()) continue;
+        if (changed->database == table->database) continue;
+        view.is_restored = false;
+        if (!view.creator_name.empty()) continue;
         view.creator_name = builder_.session().account_name;
         view.creator_host = builder_.session().account_host;
       }

@@ -139,6 +139,7 @@ Status StandbyController::Promote(const StandbyState& state, const archive::Reco
   if (!current.is_promoting()) return OkStatus();
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   catalog::CatalogEditor editor(*snapshot->catalog);
+  TL_RETURN_IF_ERROR(resources_.restrict_source_accounts(GetClusterState().catalog(), source));
   TL_RETURN_IF_ERROR(AdoptSourceCatalog(std::move(source), GetClusterState().catalog(),
                                         resources_.environment.clock->GetWallTime(), editor));
   TL_RETURN_IF_ERROR(store_.Submit(editor));

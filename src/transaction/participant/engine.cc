@@ -27,6 +27,10 @@ constexpr Duration kSpaceCheckPeriod = 1s;
 constexpr uint64_t kMinSpareDiskSize = uint64_t{1} << 30;
 constexpr int kProgressTickCount = CountTicks(5s);
 
+bool IsRemoved(const topology::ClusterMap& map, NodeId node_id) {
+  return map.FindNode(node_id) == nullptr && WasRemoved(map.state(), node_id);
+}
+
 }  // namespace
 
 Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
@@ -53,6 +57,9 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
   shard_.control->AddMapListener([this] {
     fencing_barrier_.HandleMapChanged();
     resolver_.HandleMapChanged();
+    for (const auto& [endpoint, peer] : peers_by_endpoint_) {
+      peer->is_removed = IsRemoved(*shard_.control->GetMap(), endpoint.node_id);
+    }
     const topology::Node* node = shard_.control->GetMap()->FindNode(shard_.control->GetNodeId());
     if (node == nullptr || !node->is_stopping()) {
       shard_.stop_time.reset();
@@ -210,8 +217,13 @@ void Engine::StartCall(Peer& peer, const Call& call, size_t fiber_count, Starter
   }
   CachedProgramPointer& program = peer.programs[call.program_slot];
   const PartitionId first_target = call.targets[0].partition.id;
-  if (AdmitRequest(peer, call.request_id, first_target, fiber_count) &&
-      table_lock_fence_.AdmitProgram(peer, call.request_id, first_target, *program)) {
+  if (peer.is_removed) [[unlikely]] {
+    shard_.SendStatus(
+        peer, call.request_id,
+        MakeError(errors::kRetryable,
+                  "This node was removed from the cluster; connect to another aggregator"));
+  } else if (AdmitRequest(peer, call.request_id, first_target, fiber_count) &&
+             table_lock_fence_.AdmitProgram(peer, call.request_id, first_target, *program)) {
     if (program->kind == access::Program::Kind::kWrite)
       peer.last_write_time = iteration_start_time_;
     if (program->long_run_count == 0) ++iteration_short_call_count_;
@@ -432,6 +444,7 @@ Peer& Engine::FindOrCreatePeer(const rpc::Message& message) {
         Peer{next_peer_id_++, MakeCoordinatorId(message.sender_boot_id, message.sender.shard),
              Channel(shard_.transport, message.sender, rpc::Service::kReply)});
     peer = owner.get();
+    peer->is_removed = IsRemoved(*shard_.control->GetMap(), message.sender.node_id);
   }
   peer->silent_tick_count = 0;
   return *peer;

@@ -53,6 +53,8 @@ struct Peer {
   absl::btree_map<uint64_t, Operation*> operations;                // By request id.
   absl::btree_map<uint64_t, std::shared_ptr<Snapshot>> snapshots;  // By snapshot id.
   FencingToken last_token;
+  // Its node was removed. Account statements no longer wait for that node, so it starts no call.
+  bool is_removed = false;
   // The latest Ping::clock_query that was sent, and the latest that was answered.
   Timestamp last_clock_query = 0;
   Timestamp answered_clock_query = 0;

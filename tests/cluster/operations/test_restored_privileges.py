@@ -4,7 +4,6 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import query
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 @pytest.fixture
@@ -77,10 +76,10 @@ def test_restored_materialized_view_needs_a_definer_in_another_database(sessions
         query(root, "SELECT * FROM own.counts")
 
 
-@known_bug("journal/bugs/open/account-checks-differ-from-mysql.md")
 def test_restored_materialized_view_keeps_its_definer(sessions):
     root, tenant = sessions
     restore_materialized_view(root, tenant)
     sql = "SELECT definer FROM information_schema.views WHERE table_schema = 'shop'"
-    [(definer,)] = query(root, sql)
-    assert_known_bug_fixed(definer == "tenant@%", f"the definer is {definer}")
+    assert query(root, sql) == [("tenant@%",)]
+    query(root, "DROP USER tenant")
+    assert query(root, "SELECT * FROM shop.counts") == []

@@ -6,10 +6,8 @@ import pymysql
 from pymysql.constants import COMMAND
 
 from tests.cluster.harness import query
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
-@known_bug("journal/bugs/open/removed-aggregator-outlives-drop-user.md", is_deterministic=False)
 def test_dropped_account_reads_nothing_through_a_removed_aggregator(start_cluster):
     cluster = start_cluster(aggregators=3, leaves=2, partitions=2)
     with cluster.connect() as root:
@@ -24,7 +22,6 @@ def test_dropped_account_reads_nothing_through_a_removed_aggregator(start_cluste
             try:
                 query(root, f"REMOVE AGGREGATOR 'aggregator-{index}'")
                 query(root, "DROP USER clerk")
-                warnings = query(root, "SHOW WARNINGS")
                 query(root, "INSERT INTO shop.orders VALUES (1)")
                 clerk._execute_command(COMMAND.COM_QUERY, "SELECT id FROM shop.orders")
             finally:
@@ -33,4 +30,4 @@ def test_dropped_account_reads_nothing_through_a_removed_aggregator(start_cluste
                 row_count = clerk._read_query_result()
             except pymysql.MySQLError:
                 row_count = 0
-    assert_known_bug_fixed(warnings or not row_count, "the dropped account has read the new row")
+    assert not row_count, "the dropped account has read the new row"

@@ -68,6 +68,7 @@ TEST_F(AccountTest, OnlyAnAccountWithSuperChoosesTheDefiner) {
   Query("GRANT ALL ON shop.* TO migration");
   const auto migration = ConnectAs(0, "migration");
   ASSERT_EQ(migration->Query("CREATE DEFINER = root VIEW own AS SELECT id FROM items"), "OK");
+  EXPECT_THAT(migration->Query("SHOW WARNINGS"), HasSubstr("is 'migration'@'%'"));
   Query("GRANT SUPER ON *.* TO migration");
   ASSERT_EQ(migration->Query("CREATE DEFINER = root VIEW shared AS SELECT id FROM items"), "OK");
   Query("DROP USER migration");
@@ -84,6 +85,38 @@ TEST_F(AccountTest, AlterViewByAnAdministratorKeepsTheDefiner) {
   EXPECT_THAT(Query("SELECT * FROM ids"), IsError(1356));
   ASSERT_EQ(Query("ALTER DEFINER = CURRENT_USER VIEW ids AS SELECT id FROM items"), "OK");
   EXPECT_EQ(Query("SELECT * FROM ids"), "");
+}
+
+TEST_F(AccountTest, ViewWithoutTablesNeedsItsDefiner) {
+  ASSERT_EQ(Query("CREATE DEFINER = missing VIEW constant AS SELECT 1"), "OK");
+  EXPECT_THAT(Query("SELECT * FROM constant"), IsError(1449));
+  Query("CREATE USER missing");
+  EXPECT_EQ(Query("SELECT * FROM constant"), "1");
+}
+
+TEST_F(AccountTest, ExplainNamesNoInvisibleMaterializedView) {
+  constexpr char kQuery[] = "SELECT name, COUNT(*) FROM items GROUP BY name";
+  ASSERT_EQ(Query(fmt::format("CREATE MATERIALIZED VIEW secret AS {}", kQuery)), "OK");
+  Query("CREATE USER clerk IDENTIFIED BY 'password'");
+  Query("GRANT SELECT ON items TO clerk");
+  const std::string statement = fmt::format("EXPLAIN {}", kQuery);
+  EXPECT_THAT(Query(statement), HasSubstr("ViewScan secret"));
+  EXPECT_THAT(ConnectAs(0, "clerk")->Query(statement), HasSubstr("ViewScan fallback"));
+}
+
+TEST_F(AccountTest, CascadeQuotesNoValueOfAnUnreadableChild) {
+  for (const char* text :
+       {"CREATE TABLE child (id INT PRIMARY KEY, item_id INT, note TEXT, "
+        "n DOUBLE AS (IF(item_id IS NULL, note + 0, 0)), "
+        "FOREIGN KEY (item_id) REFERENCES items (id) ON DELETE SET NULL)",
+        "INSERT INTO items VALUES (1, 'a')",
+        "INSERT INTO child (id, item_id, note) VALUES (1, 1, 'secret')",
+        "CREATE USER clerk IDENTIFIED BY 'password'", "GRANT DELETE ON items TO clerk"}) {
+    ASSERT_THAT(Query(text), ::testing::StartsWith("OK")) << text;
+  }
+  EXPECT_THAT(Query("DELETE FROM items"), HasSubstr("secret"));
+  EXPECT_THAT(ConnectAs(0, "clerk")->Query("DELETE FROM items"),
+              ::testing::AllOf(IsError(1292), ::testing::Not(HasSubstr("secret"))));
 }
 
 TEST_F(AccountTest, DefinitionOfAViewNeedsSelect) {
@@ -274,6 +307,8 @@ TEST_F(AccountTest, ObsoleteAdministratorReadsNoDefinitionsOrGrants) {
   const auto column_reader = ConnectAs(1, "owner");
   const auto preparer = ConnectAs(1, "owner");
   EXPECT_THAT(grant_reader->Query("SHOW GRANTS FOR root"), IsError(1213));
+  EXPECT_THAT(grant_reader->Query("SHOW SCHEMA JOBS"), IsError(1213));
+  EXPECT_THAT(preparer->Query("PREPARE s FROM 'SELECT name FROM items'"), IsError(1213));
 
   SetIsolated(aggregator, false);
   simulator_.RunFor(std::chrono::seconds(5));

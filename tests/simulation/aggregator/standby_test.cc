@@ -266,6 +266,20 @@ TEST_F(StandbyTest, AccountsSequencesAndViewsContinue) {
   EXPECT_EQ(Query("SHOW STANDBY STATUS"), "");
 }
 
+TEST_F(StandbyTest, PromotionGrantsNoLocalAccountWithTheNameOfARole) {
+  StartSource();
+  Execute("CREATE ROLE staff, kept");
+  Execute("CREATE USER clerk IDENTIFIED BY 'secret' DEFAULT ROLE staff, kept");
+  cluster_->RunFor(6s);
+  SwitchToNewCluster();
+  Execute("CREATE USER staff");
+  Execute("GRANT ALL ON *.* TO staff");
+  Execute(kStartStatement);
+  Execute("PROMOTE STANDBY");
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("`staff`@`%` is not granted to `clerk`@`%`"));
+  EXPECT_EQ(Query("SELECT from_user FROM mysql.role_edges"), "kept");
+}
+
 TEST_F(StandbyTest, StopsAtAGapUntilTheArchiveHasNewBaseCopies) {
   options_.replication = simulation::ClusterOptions().replication;
   options_.replication.log_retention_size = 0;

@@ -1,0 +1,15 @@
+# The error of a cascade quoted a value of an unreadable child
+
+**Found by** an independent model-run test of privileges and TLS.
+
+**Symptom.** If `ON DELETE SET NULL` made a generated column of the child fail, error 1292 showed that row's value to an account
+without `SELECT`.
+
+**Cause.** Only the three errors of keys were redacted.
+
+**Fix.** Errors that quote a value do not name their table. So they get a general message if the statement can update a child
+that has generated columns, and that the account cannot read.
+
+**Cost.** Such an account gets the general message for its own incorrect values too.
+
+**Test.** `AccountTest.CascadeQuotesNoValueOfAnUnreadableChild`.
