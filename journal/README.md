@@ -118,7 +118,6 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
-- [Some checks of accounts are missing (open)](bugs/open/account-checks-differ-from-mysql.md)
 - [ALTER TABLE converts BIT to other text than MySQL (open)](bugs/open/alter-converts-bits-to-digits.md)
 - [ALTER TABLE rounds values that MySQL keeps (open)](bugs/open/alter-rounds-doubles.md)
 - [ALTER TABLE runs two statements that MySQL refuses (open)](bugs/open/alter-table-lacks-two-errors.md)
@@ -146,7 +145,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [MySQL computes STORED columns again when it copies a table (open)](bugs/open/rebuild-recomputes-stored-columns.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
-- [A dropped account runs a statement through a removed aggregator (open)](bugs/open/removed-aggregator-outlives-drop-user.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
 - [A damaged checkpoint keeps a RocksDB leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
@@ -181,6 +179,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The end of the archive could not be restored while the cluster clock ran](bugs/fixed/archive/listed-end-is-refused.md)
 - [A promoted standby lacked three global variables of its source](bugs/fixed/archive/promotion-drops-global-variables.md)
 - [PROMOTE STANDBY failed with an error that had ended](bugs/fixed/archive/promotion-fails-with-stale-error.md)
+- [A promotion gave an account the privileges of a local account](bugs/fixed/archive/promotion-links-roles-by-name.md)
 - [The renewal of a base copy deleted the only one that a standby could use](bugs/fixed/archive/renewal-deletes-usable-copy.md)
 - [RESTORE ... UNTIL kept every schema change in memory](bugs/fixed/archive/restore-keeps-all-schema-changes.md)
 - [RESTORE ... UNTIL restored another moment after a step of a wall clock](bugs/fixed/archive/restore-until-after-clock-step.md)
@@ -197,6 +196,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 - [Names in account statements were not validated](bugs/fixed/clients/account-statement-names.md)
 - [The host % won over a pattern that starts with a wildcard](bugs/fixed/clients/any-host-precedes-pattern.md)
+- [The error of a cascade quoted a value of an unreadable child](bugs/fixed/clients/cascade-error-quotes-hidden-value.md)
 - [A column name ran as SQL when a dump was loaded into MySQL](bugs/fixed/clients/column-name-ends-comment.md)
 - [Computed results kept the display width of TINYINT(1)](bugs/fixed/clients/computed-tinyint-is-boolean.md)
 - [CREATE USER sufficed to take over an administrator](bugs/fixed/clients/create-user-changes-administrator.md)
@@ -213,6 +213,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Error messages contained raw bytes](bugs/fixed/clients/error-messages-have-raw-bytes.md)
 - [Errors of a view named the objects under it](bugs/fixed/clients/errors-of-views-name-hidden-objects.md)
 - [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
+- [`EXPLAIN` named a materialized view that the account could not see](bugs/fixed/clients/explain-names-hidden-view.md)
 - [SET GLOBAL stored the bits of a double](bugs/fixed/clients/global-double-variable.md)
 - [SQLAlchemy and Alembic did not see GLOBAL indexes](bugs/fixed/clients/global-index-is-not-reflected.md)
 - [New connections missed a completed SET GLOBAL](bugs/fixed/clients/global-variable-delay.md)
@@ -231,6 +232,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Two privileges showed the definitions of all tables](bugs/fixed/clients/lock-privilege-shows-tables.md)
 - [LOCK TABLES locked nothing](bugs/fixed/clients/lock-tables-locked-nothing.md)
 - [After an error of long data, a prepared statement stored a DOUBLE as an integer](bugs/fixed/clients/long-data-error-loses-parameter-types.md)
+- [A new account locked out the last administrator](bugs/fixed/clients/new-account-hides-last-administrator.md)
 - [Settings for the next transaction applied to later ones](bugs/fixed/clients/next-transaction-settings.md)
 - [An obsolete administrator read all definitions and grants](bugs/fixed/clients/obsolete-administrator-reads-definitions.md)
 - [A DATETIME parameter lost its UTC offset](bugs/fixed/clients/parameter-utc-offset.md)
@@ -243,6 +245,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A burst of TLS logins stalled the connected clients](bugs/fixed/clients/reconnect-storm.md)
 - [A dropped account's connection became a new account](bugs/fixed/clients/recreated-account.md)
 - [A repeated grant of a role kept its admin option](bugs/fixed/clients/regrant-keeps-admin-option.md)
+- [A dropped account ran a statement through a removed aggregator](bugs/fixed/clients/removed-aggregator-outlives-drop-user.md)
 - [REQUIRE NONE was ignored](bugs/fixed/clients/require-ssl-lockout.md)
 - [COM_RESET_CONNECTION replaced the active roles](bugs/fixed/clients/reset-changes-active-roles.md)
 - [A restarted aggregator admitted an obsolete administrator](bugs/fixed/clients/restart-admits-obsolete-administrator.md)
@@ -258,9 +261,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Accounts of one test module changed the results of another](bugs/fixed/clients/tests-share-accounts.md)
 - [Input over TLS had no backpressure](bugs/fixed/clients/tls-input-has-no-backpressure.md)
 - [A statement that ends with a zero byte was refused](bugs/fixed/clients/trailing-zero-byte-is-refused.md)
+- [An unconfirmed session saw the names of tables and columns](bugs/fixed/clients/unconfirmed-session-sees-tables.md)
 - [A view with an unknown definer ran as the account that loaded it](bugs/fixed/clients/unknown-definer-became-loader.md)
 - [Any account could run `USE mysql`](bugs/fixed/clients/use-mysql-without-privilege.md)
 - [A view kept reading after REVOKE](bugs/fixed/clients/view-after-revoke.md)
+- [Some views had another definer, or needed none](bugs/fixed/clients/views-with-wrong-definers.md)
 - [Overlapping read locks starved a write lock](bugs/fixed/clients/write-lock-starvation.md)
 - [read_only admitted LOCK TABLES ... WRITE](bugs/fixed/clients/write-lock-under-read-only.md)
 - [A write needed SELECT on a target of which it read no column](bugs/fixed/clients/write-needs-unread-select.md)
