@@ -126,7 +126,8 @@ Status WriteExecutor::CheckTarget(TransactionId id, const WriteCall& call,
   if (fibers_.size() >= max_fiber_count ||
       (branch == nullptr &&
        !partition->pipeline().AdmitWriter(shard_->store->IsWriteStalled(),
-                                          shard_->options.stalled_write_reserve))) {
+                                          shard_->options.stalled_write_reserve) &&
+       partition->pipeline().is_write_stall_long())) {
     shard_->refusals.AddRefusals(shard_->store->IsWriteStalled() ? RefusalCause::kWriteStall
                                                                  : RefusalCause::kWaitingWrites);
     return MakeWriteOverloadError(partition_id);

@@ -71,5 +71,26 @@ TEST_F(StoreBackpressureTest, LongWriteStallRefusesOnlyTheLargeWrite) {
   EXPECT_EQ(Describe(other_.Run({Put(0, "large", "1")})), "");
 }
 
+TEST_F(StoreBackpressureTest, SmallWritesBeyondTheReserveWaitUnlessTheStallIsLong) {
+  const auto use_up_reserve = [&] {
+    for (size_t size = 0; size < 2 * EngineOptions().stalled_write_reserve; size += 4000) {
+      const auto write = writer_.Start(MakeWrite(4000));
+      if (!writer_.Wait(write, 1s).ok()) return write;
+    }
+    return Future<ScriptedClient::Rows>();
+  };
+  for (const bool is_stall_long : {false, true, false}) {
+    SetStalled(true);
+    const auto write = use_up_reserve();
+    ASSERT_TRUE(write != nullptr && !write->has_value());
+    SetStalled(is_stall_long);
+    EXPECT_EQ(Describe(writer_.Wait(write, 5s)), is_stall_long ? "error 1213" : "");
+    EXPECT_EQ(Describe(other_.Wait(other_.Start({Put(0, "small", "1")}), 100ms)),
+              is_stall_long ? "error 1213" : "");
+    SetStalled(false);
+    ExpectPromptSmallWrite();
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::transaction

@@ -13,7 +13,11 @@ one whose values grow past a multiple of 4 KiB while the store is stalled, which
 partitions. A record counts against the reserve with at most 4 KiB, because a transaction can pass the wait and commit after a
 stall has begun. The same load now causes no error, against 197 in 2,115 small writes, and the test took 34 s against 32 s.
 
-**Cost.** A delayed write keeps its row locks. It gets error 1213 if the store is stalled after 5 s, whereas the first such
-write of a stall used to succeed.
+That was not enough for `bulk-load-no-master` on 240 nodes, where 1,137 writes still got the error. The checker's own clients
+rewrite 32 rows of one pair over a thousand times per second, and those rows grow by 8 bytes each time. At 3 KiB they used
+up the reserve by themselves, in a stall of about 2 s. So small writes now wait too once the reserve is used up.
+
+**Cost.** A delayed write keeps its row locks. Refusals begin 5 s into a stall, where they used to begin with the end of the
+reserve. They then include the first large write of a stall, which used to succeed.
 
 **Test.** `StoreBackpressureTest`.

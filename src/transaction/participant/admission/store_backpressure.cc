@@ -19,31 +19,40 @@ Status MakeWriteOverloadError(PartitionId partition_id) {
 }
 
 Status StoreBackpressure::WaitForStore() const {
-  const bool is_large =
-      HasCrossedStep(old_size_, branch_.size, shard_.options.max_small_branch_size);
-  if (!is_large && !HasCrossedStep(old_value_size_, branch_.value_size, kMaxSmallWriteSize))
-      [[likely]] {
+  if (!MustWait()) [[likely]] {
     return OkStatus();
   }
-  // A staged commit waits before each of its parts.
-  if (branch_.size > shard_.options.max_unstaged_size || !branch_.HasWrites()) return OkStatus();
-
-  const storage::RowStore& store = *shard_.store;
   const io::Clock& clock = *shard_.environment.clock;
   const MonotonicTime deadline = clock.GetMonotonicTime() + kTimeout;
-  const PartitionId partition_id = branch_.partition->id();
-  while (store.IsWriteStalled() || (is_large && store.IsWriteBacklogged())) {
+  Partition& partition = *branch_.partition;
+  do {
     TL_RETURN_IF_ERROR(branch_.interruption);
     // The coordinator repeats such a call as one that may wait.
-    if (!call_.lock_options.may_wait) return MakeWriteOverloadError(partition_id);
+    if (!call_.lock_options.may_wait) return MakeWriteOverloadError(partition.id());
     if (clock.GetMonotonicTime() >= deadline) {
-      if (!store.IsWriteStalled()) break;
+      if (!shard_.store->IsWriteStalled()) break;
+      partition.pipeline().MarkWriteStallLong();
+    }
+    if (partition.pipeline().is_write_stall_long()) {
       shard_.refusals.AddRefusals(RefusalCause::kWriteStall);
-      return MakeWriteOverloadError(partition_id);
+      return MakeWriteOverloadError(partition.id());
     }
     io::SleepFiber(kPollPeriod);
-  }
+  } while (MustWait());
   return OkStatus();
+}
+
+bool StoreBackpressure::MustWait() const {
+  const bool is_stalled = shard_.store->IsWriteStalled();
+  const bool has_reserve =
+      branch_.partition->pipeline().AdmitWriter(is_stalled, shard_.options.stalled_write_reserve);
+  if (!has_reserve && old_size_ == 0) return true;
+  // A staged commit waits before each of its parts.
+  if (branch_.size > shard_.options.max_unstaged_size || !branch_.HasWrites()) return false;
+  if (HasCrossedStep(old_size_, branch_.size, shard_.options.max_small_branch_size)) {
+    return is_stalled || shard_.store->IsWriteBacklogged();
+  }
+  return is_stalled && HasCrossedStep(old_value_size_, branch_.value_size, kMaxSmallWriteSize);
 }
 
 bool StoreBackpressure::HasCrossedStep(size_t old_size, size_t new_size, size_t step_size) const {

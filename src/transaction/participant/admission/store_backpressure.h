@@ -9,9 +9,8 @@ namespace twinleaf::transaction {
 
 Status MakeWriteOverloadError(PartitionId partition_id);
 
-// Delays a call that has buffered more than a small write while the row store is behind with its
-// flushes or compactions, so that small writes need not be refused. Create it before the program
-// runs.
+// Delays writes while the row store is behind with its flushes or compactions, the largest first.
+// Create it before the call's program runs.
 class StoreBackpressure {
  public:
   StoreBackpressure(ShardState* shard, const Branch& branch, const WriteCall& call)
@@ -21,12 +20,14 @@ class StoreBackpressure {
         old_size_(branch.size),
         old_value_size_(branch.value_size) {}
 
-  // Call it after the program, on its fiber. A large branch waits while the store is backlogged,
-  // and a branch with over kMaxSmallWriteSize of values while it is stalled. Returns
-  // errors::kRetryable if the stall outlasts a timeout, or if the call may not wait for it.
+  // Call it after the program, on its fiber. Returns errors::kRetryable if a stall of the store
+  // outlasts a timeout, or if the call may not wait.
   Status WaitForStore() const;
 
  private:
+  // A large branch waits while the store is backlogged, and one with over kMaxSmallWriteSize of
+  // values while it is stalled. Any new branch waits while its partition's reserve is used up.
+  bool MustWait() const;
   // Returns whether the call's targets, if all are like this one, have grown past a multiple of
   // `step_size`. A transaction of many short statements therefore waits at only some of them.
   bool HasCrossedStep(size_t old_size, size_t new_size, size_t step_size) const;

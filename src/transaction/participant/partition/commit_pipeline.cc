@@ -56,6 +56,7 @@ bool CommitPipeline::WaitUntilCommittedUnderLease(Lsn lsn) {
 bool CommitPipeline::AdmitWriter(bool is_store_stalled, size_t reserve_size) {
   if (!is_store_stalled) {
     stalled_write_size_.reset();
+    is_write_stall_long_ = false;
     return true;
   }
   stalled_write_size_ = stalled_write_size_.value_or(0);

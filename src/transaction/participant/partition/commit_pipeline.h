@@ -60,6 +60,11 @@ class CommitPipeline {
   // causes. A record counts with at most kMaxSmallWriteSize, so that no large write uses it up.
   bool AdmitWriter(bool is_store_stalled, size_t reserve_size);
 
+  // A writer has timed out during the present write stall, so others need not wait for its end.
+  // AdmitWriter() clears this once the stall has ended.
+  void MarkWriteStallLong() { is_write_stall_long_ = true; }
+  bool is_write_stall_long() const { return is_write_stall_long_; }
+
   // After Stop(), it returns what was committed then.
   LogPosition GetCommittedPosition() const {
     return is_stopped_ ? final_position_ : log_->GetCommittedPosition(id_);
@@ -94,6 +99,7 @@ class CommitPipeline {
   Lsn last_lsn_ = 0;
   Lsn last_immediate_lsn_ = 0;
   std::optional<size_t> stalled_write_size_;  // Appended since the row store stalled.
+  bool is_write_stall_long_ = false;
   absl::btree_multimap<Lsn, io::FiberEvent*> waiters_;
   int stalled_tick_count_ = 0;
   std::string payload_;  // A buffer that is empty between calls.
