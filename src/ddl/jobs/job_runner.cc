@@ -390,9 +390,10 @@ Status JobRunner::RunTaskSlice(Job& job) {
   const bool runs_on_leaves = RunsOnLeaves(job);
   const MonotonicTime checkpoint_time =
       resources_.environment.clock->GetMonotonicTime() + kCheckpointInterval;
+  FallbackLimiter limiter(resources_.environment.clock);
   Status task_failure;
   const auto run_batch = [&](Cursor& cursor) {
-    const Status status = AdvanceCursor(job, runs_on_leaves, checkpoint_time, cursor);
+    const Status status = AdvanceCursor(job, runs_on_leaves, checkpoint_time, limiter, cursor);
     // A task's own failure is final, also if it tells the client to retry.
     if (!status.ok() && EncodeStatus(status) == job.steps(0).tasks(0).failure())
       task_failure = status;
@@ -411,7 +412,7 @@ Status JobRunner::RunTaskSlice(Job& job) {
 }
 
 Status JobRunner::AdvanceCursor(const Job& job, bool runs_on_leaves, MonotonicTime end_time,
-                                Cursor& cursor) {
+                                FallbackLimiter& limiter, Cursor& cursor) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const catalog::TablePointer table = snapshot->catalog->FindTable(GetTaskTableId(job));
   if (table == nullptr) {
@@ -424,8 +425,8 @@ Status JobRunner::AdvanceCursor(const Job& job, bool runs_on_leaves, MonotonicTi
   };
   const RowTask& task = job.steps(0).tasks(0);
   if (runs_on_leaves) {
-    return RunSliceWithFallback(resources_, tasks_, *snapshot->catalog, table, task, end_time,
-                                cursor, check_interrupt);
+    return RunSliceWithFallback(resources_, tasks_, limiter, *snapshot->catalog, table, task,
+                                end_time, cursor, check_interrupt);
   }
   return RunPacedBatch(resources_, *snapshot->catalog, table, task, cursor, check_interrupt);
 }

@@ -9,6 +9,7 @@
 #include "base/weak_pointer.h"
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
+#include "ddl/jobs/fallback_limiter.h"
 #include "ddl/jobs/row_expiration.h"
 #include "ddl/jobs/stalled_job_takeover.h"
 #include "ddl/load/load_commit.h"
@@ -55,7 +56,8 @@ class JobRunner {
   // Runs the current task for a limited time, and updates the cursors of `job`.
   Status RunTaskSlice(Job& job);
   // Advances `cursor` on its leaf until about `end_time`, or by one batch on this thread.
-  Status AdvanceCursor(const Job& job, bool runs_on_leaves, MonotonicTime end_time, Cursor& cursor);
+  Status AdvanceCursor(const Job& job, bool runs_on_leaves, MonotonicTime end_time,
+                       FallbackLimiter& limiter, Cursor& cursor);
   // Precedes the first batch of the current task.
   Status PrepareTask(const Job& job, const catalog::Table& table) const;
   bool RunsOnLeaves(const Job& job);

@@ -113,8 +113,9 @@ Cursors MakePassCursors(const topology::ClusterMap& map) {
 }
 
 Status RunSliceWithFallback(const Resources& resources, jobs::TaskService& tasks,
-                            const catalog::Catalog& catalog, const catalog::TablePointer& table,
-                            const RowTask& task, MonotonicTime end_time, Cursor& cursor,
+                            FallbackLimiter& limiter, const catalog::Catalog& catalog,
+                            const catalog::TablePointer& table, const RowTask& task,
+                            MonotonicTime end_time, Cursor& cursor,
                             absl::FunctionRef<Status()> check_cancellation) {
   const io::Clock& clock = *resources.environment.clock;
   const PartitionId partition = cursor.partition();
@@ -122,8 +123,10 @@ Status RunSliceWithFallback(const Resources& resources, jobs::TaskService& tasks
                                  end_time - clock.GetMonotonicTime(), cursor, check_cancellation);
   if (!HasErrorCode(status, errors::kRetryable) || cursor.partition() != partition) return status;
   do {
-    TL_RETURN_IF_ERROR(check_cancellation());
-    TL_RETURN_IF_ERROR(RunPacedBatch(resources, catalog, table, task, cursor, check_cancellation));
+    TL_RETURN_IF_ERROR(limiter.RunBatch([&]() -> Status {
+      TL_RETURN_IF_ERROR(check_cancellation());
+      return RunPacedBatch(resources, catalog, table, task, cursor, check_cancellation);
+    }));
   } while (!cursor.key().empty() && clock.GetMonotonicTime() < end_time);
   return OkStatus();
 }

@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "ddl/context.h"
+#include "ddl/jobs/fallback_limiter.h"
 #include "ddl/jobs/task_executor.h"
 #include "ddl/jobs/view_maintenance.h"
 #include "ddl/load/load_stage_client.h"
@@ -44,11 +45,12 @@ Cursors MakePassCursors(const topology::ClusterMap& map);
 
 // Runs batches of `task` on the leaf of the partition of `cursor`, until that partition ends,
 // `end_time` passes or a batch fails. It advances `cursor` also then. After errors::kRetryable it
-// continues on this thread: the leaf may not reach another pair, and is not admitted to a table
-// under LOCK TABLES. Must be called on a fiber.
+// continues on this thread, under `limiter`: the leaf commits no batch that involves another pair,
+// and is not admitted to a table under LOCK TABLES. Must be called on a fiber.
 Status RunSliceWithFallback(const Resources& resources, jobs::TaskService& tasks,
-                            const catalog::Catalog& catalog, const catalog::TablePointer& table,
-                            const RowTask& task, MonotonicTime end_time, Cursor& cursor,
+                            FallbackLimiter& limiter, const catalog::Catalog& catalog,
+                            const catalog::TablePointer& table, const RowTask& task,
+                            MonotonicTime end_time, Cursor& cursor,
                             absl::FunctionRef<Status()> check_cancellation);
 
 }  // namespace twinleaf::ddl

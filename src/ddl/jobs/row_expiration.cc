@@ -215,7 +215,7 @@ void ExpirationScheduler::StartDuePasses() {
   }
 }
 
-Status ExpirationScheduler::RunSlice(TableId id, Cursor& cursor) {
+Status ExpirationScheduler::RunSlice(TableId id, FallbackLimiter& limiter, Cursor& cursor) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const catalog::TablePointer table = FindExpiringTable(id);
   if (table == nullptr || resources_.is_read_only()) {
@@ -239,7 +239,7 @@ Status ExpirationScheduler::RunSlice(TableId id, Cursor& cursor) {
   };
   TL_RETURN_IF_ERROR(check_cancellation());
   return RunSliceWithFallback(
-      resources_, tasks_, *snapshot->catalog, table, task,
+      resources_, tasks_, limiter, *snapshot->catalog, table, task,
       resources_.environment.clock->GetMonotonicTime() + kCheckpointInterval, cursor,
       check_cancellation);
 }
@@ -261,11 +261,12 @@ void ExpirationScheduler::RunPass(TableId id) {
     return;
   }
   const std::optional<WallTime> start_wall_time = resources_.control_client->GetConfirmedWallTime();
+  FallbackLimiter limiter(&clock);
   Duration scan_time{};  // The sum over all cursors.
   const auto run_slice = [&](Cursor& cursor) {
     const MonotonicTime slice_time = clock.GetMonotonicTime();
     const uint64_t earlier_count = cursor.row_count();
-    const Status status = RunSlice(id, cursor);
+    const Status status = RunSlice(id, limiter, cursor);
     // Deletions and retries are not overhead, so they earn no pause.
     const Duration deletion_time =
         kDeletionTime * static_cast<int64_t>(cursor.row_count() - earlier_count);
@@ -299,6 +300,7 @@ void ExpirationScheduler::RunPass(TableId id) {
     spdlog::info("The TTL of table {} has deleted {} rows in {} ms", id, deleted_count,
                  (now - start_time) / 1ms);
   }
+  scan_time -= limiter.wait_time();
   due_times_[id] =
       now + std::clamp(kIdleFactor * scan_time / ranges.size(), kMinPassInterval, kMaxPassInterval);
 }

@@ -7,6 +7,7 @@
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
 #include "ddl/jobs/expiration_holds.h"
+#include "ddl/jobs/fallback_limiter.h"
 #include "ddl/jobs/job.pb.h"
 #include "io/fiber.h"
 #include "jobs/task_service.h"
@@ -41,7 +42,7 @@ class ExpirationScheduler {
   void RunPass(TableId id);
   // Advances `cursor` for a limited time. It finishes the cursor if the table's rows no longer
   // expire.
-  Status RunSlice(TableId id, Cursor& cursor);
+  Status RunSlice(TableId id, FallbackLimiter& limiter, Cursor& cursor);
 
   const Resources& resources_;
   CatalogStore& store_;

@@ -102,6 +102,24 @@ Status OpenTransaction::CheckPrimaries() const {
   return CheckLinks();
 }
 
+// Only its coordinator can withdraw the votes of a transaction. If that were lost together with a
+// participant, the others would keep their locks until the pair returns.
+Status OpenTransaction::CheckCoordinatorLocation() const {
+  if (branch_links_.size() == 1) return OkStatus();
+  const topology::Node* node = router_->map()->FindNode(router_->GetNodeId());
+  if (node == nullptr || node->role() != topology::Node::LEAF) return OkStatus();
+  const auto is_in_own_pair = [node](const auto& branch) {
+    const NodeId leaf_id = branch.second->channel.endpoint().node_id;
+    return leaf_id == node->id() || leaf_id == node->partner_id();
+  };
+  if (std::ranges::all_of(branch_links_, is_in_own_pair) ||
+      std::ranges::none_of(branch_links_, is_in_own_pair)) {
+    return OkStatus();
+  }
+  return MakeError(errors::kRetryable,
+                   "A leaf cannot coordinate a commit in both its own pair and another");
+}
+
 Status OpenTransaction::CheckLocks(std::optional<PartitionId> confirmed,
                                    StatementWaiter* waiter) const {
   TL_RETURN_IF_ERROR(CheckPrimaries());
@@ -138,6 +156,7 @@ Status OpenTransaction::Commit(StatementWaiter* waiter) {
     TL_RETURN_IF_ERROR(CheckPrimaries());
     return RunLockValidation(std::nullopt, /*ends_branches=*/true, waiter);
   }
+  TL_RETURN_IF_ERROR(CheckCoordinatorLocation());
   for (const UsedLink& used : links_) router_->WaitForPrepareCapacity(*used.link);
   router_->cluster_clock().RaiseClockAboveSnapshots();
   TL_RETURN_IF_ERROR(CheckPrimaries());

@@ -83,6 +83,8 @@ class OpenTransaction {
   };
 
   Status CheckPrimaries() const;
+  // Returns errors::kRetryable if only an aggregator may coordinate the commit.
+  Status CheckCoordinatorLocation() const;
   void SendRollbacks();
   // Returns errors::kRetryable unless all shards have staged their large branches.
   Status StageBranches(StatementWaiter* waiter) const;

@@ -170,6 +170,7 @@ class Router {
   uint64_t catalog_version() const { return control_->GetMap()->state().catalog().version(); }
   // The map, if it has partitions that are closed until their repair has ended, or else null.
   const topology::ClusterMapPointer& repair_map() const { return repair_map_; }
+  NodeId GetNodeId() const { return control_->GetNodeId(); }
   uint64_t coordinator_id() const { return coordinator_id_; }
   HybridClock& clock() { return clock_; }
   replication::AcknowledgementTracker& acknowledgements() { return acknowledgements_; }

@@ -1,7 +1,3 @@
-// The rows on a healthy pair that a job of a lost pair was changing.
-
-#include <gtest/gtest-spi.h>
-
 #include "catalog/catalog.h"
 #include "execution/table_codec.h"
 #include "tests/simulation/aggregator/cluster_fixture.h"
@@ -12,42 +8,64 @@ namespace {
 using namespace std::chrono_literals;
 using simulation::SimulatedNode;
 
-using LostPairJobTest = ClusterFixture;
+class LostPairJobTest : public ClusterFixture {
+ protected:
+  // `key` is the value of the table's first column.
+  SimulatedNode& GetPrimaryOfRow(std::string_view table_name, int key) {
+    const auto table =
+        catalog::Catalog::Decode(GetState().catalog()).value()->FindTable("shop", table_name);
+    const execution::IndexCodec codec(*table, table->GetPrimaryIndex());
+    return cluster_->GetPrimary(codec.GetPartition(Row{Value::Int(key)}, 2));
+  }
+};
 
-// An expected failure: journal/bugs/open/lost-pair-locks-rows-through-job.md.
 TEST_F(LostPairJobTest, ChildrenOfExpiringRowsStayReadable) {
   StartSqlCluster({.partition_count = 2});
   Execute("CREATE UNSHARDED TABLE visits (id INT PRIMARY KEY, created DATE)");
   Execute(
       "CREATE TABLE clicks (user_id INT, visit_id INT REFERENCES visits (id) ON DELETE CASCADE, "
       "PRIMARY KEY (user_id, visit_id), SHARD KEY (user_id))");
-  Execute("CREATE TABLE users (id INT PRIMARY KEY)");
-  Execute(
-      "INSERT INTO visits WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r "
-      "WHERE n < 1000) SELECT n, '2001-01-01' FROM r");
-  Execute("INSERT INTO clicks SELECT id % 8, id FROM visits");
-  Execute("ALTER TABLE visits TTL = created + INTERVAL 1 DAY");
-  ASSERT_TRUE(cluster_->WaitUntil([&] { return Query("SELECT COUNT(*) FROM visits") != "1000"; }));
-
-  // The next batch is prepared on the healthy pair, and waits for the stalled disk until the kill.
-  const auto table =
-      catalog::Catalog::Decode(GetState().catalog()).value()->FindTable("shop", "visits");
-  const execution::IndexCodec codec(*table, table->GetPrimaryIndex());
-  SimulatedNode& primary = cluster_->GetPrimary(codec.GetPartition(Row{Value::Int(1)}, 2));
+  SimulatedNode& primary = GetPrimaryOfRow("visits", 1);
   SimulatedNode& partner = *cluster_->FindPartner(primary);
-  partner.disk().SetStalled(true);
-  cluster_->RunFor(500ms);
+  int user_id = 0;
+  while (&GetPrimaryOfRow("clicks", user_id) == &primary) ++user_id;
+  ASSERT_NE(&GetPrimaryOfRow("clicks", user_id), &partner);
+  Execute("ALTER TABLE visits TTL = created + INTERVAL 1 DAY");
+
+  // Whenever a batch commits, it prepares on the healthy pair and waits for the stalled disk. Only
+  // then does a plain read of the clicks wait. The stalls are too short for a failover.
+  const std::string read = fmt::format("SELECT COUNT(*) FROM clicks WHERE user_id = {}", user_id);
+  Execute("SET max_execution_time = 20");
+  std::string count = "0";
+  for (int stall_count = 0; !count.starts_with("ERROR 3024"); ++stall_count) {
+    ASSERT_LT(stall_count, 200) << "no batch has been prepared";
+    partner.disk().SetStalled(false);
+    cluster_->RunFor(1ms);
+    if (count == "0") {
+      Execute("BEGIN");
+      Execute("INSERT INTO visits VALUES (1, '2001-01-01'), (2, '2001-01-01')");
+      Execute(fmt::format("INSERT INTO clicks SELECT {}, id FROM visits", user_id));
+      Execute("COMMIT");
+    }
+    partner.disk().SetStalled(true);
+    cluster_->RunFor(150ms);
+    count = Query(read);
+  }
+  Execute("SET max_execution_time = 0");
   primary.Kill();
   partner.Kill();
-  cluster_->RunFor(12s);
+  cluster_->RunFor(5s);
+  EXPECT_EQ(Query(read), "2");
+  EXPECT_EQ(Query(read + " FOR UPDATE NOWAIT"), "2");
 
-  int user_id = 0;
-  while (Query(fmt::format("SELECT COUNT(*) FROM users WHERE id = {}", user_id)) != "0") {
-    ASSERT_LT(++user_id, 8);
-  }
-  const std::string answer =
-      Query(fmt::format("SELECT COUNT(*) >= 0 FROM clicks WHERE user_id = {}", user_id));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "1"), "prepared transaction");
+  partner.disk().SetStalled(false);
+  ASSERT_EQ(primary.Start(), OkStatus());
+  ASSERT_EQ(partner.Start(), OkStatus());
+  EXPECT_TRUE(cluster_->WaitUntil([&] {
+    cluster_->RunFor(1s);
+    return Query(read) == "0";
+  }));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM visits"), "0");
 }
 
 }  // namespace
