@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -545,23 +544,43 @@ TEST_F(SpilledClockSnapshotTest, SnapshotHasALargeCommitThatIsAppliedAfterALater
   EXPECT_EQ(Describe(reader.Run({Get(1, "b"), Get(1, "k1")})), "b=0 k1=" + value);
 }
 
-// An expected failure: journal/bugs/open/snapshot-lost-after-large-commit.md.
-TEST_F(SpilledClockSnapshotTest, SnapshotThatBeginsDuringALargeCommitSurvivesAFailover) {
+class LargeCommitFailoverTest : public ClockSnapshotTest,
+                                public testing::WithParamInterface<EngineOptions> {
+ protected:
+  LargeCommitFailoverTest() : ClockSnapshotTest(GetParam()) {}
+};
+
+TEST_P(LargeCommitFailoverTest, SnapshotThatBeginsDuringALargeCommitSurvivesAFailover) {
   const std::string value(1000, 'x');
+  ASSERT_EQ(Describe(writer.Run({Put(1, "k0", "old")})), "");
   cluster.HoldMessages(kWriter, kLeaves[1], MessageType::kResolve);
-  ASSERT_EQ(Describe(writer.Run(
-                {Put(0, "a", "1"), Put(1, "k1", value), Put(1, "k2", value), Put(1, "k3", value)})),
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(1, "k0", "new"), Put(1, "k1", value),
+                                 Put(1, "k2", value), Put(1, "k3", value)})),
             "");
   ASSERT_EQ(BeginWithRead({Get(0, "a")}), "a=1");
   ASSERT_EQ(Describe(ScriptedClient(&cluster, 0).Run({Put(1, "b", "1")})), "");
   cluster.ReleaseMessages(kWriter, kLeaves[1]);
-  RunFor(2s);
+  RunFor(1s);
+  ASSERT_EQ(Describe(writer.Run({Put(1, "k0", "later"), Put(1, "k3", "later")})), "");
+  RunFor(10s);
   ASSERT_EQ(Describe(reader.Run({Get(1, "b")})), "b=0");
   cluster.Kill(kLeaves[1]);
   cluster.FailOver(1, 0, PendingRecords::kKept);
-  const std::string rows = Describe(reader.Run({Get(1, "b")}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, "b=0"), "error 1213");
+  for (int i = 0; i < 2; ++i) {
+    EXPECT_EQ(Describe(reader.Run({Get(1, "b"), Get(1, "k0"), Get(1, "k3")})),
+              "b=0 k0=new k3=" + value);
+    RunFor(5s);
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(SpilledAndUnspilled, LargeCommitFailoverTest,
+                         testing::Values(EngineOptions{.max_unspilled_size = 100},
+                                         EngineOptions{.max_small_branch_size = 100,
+                                                       .max_unstaged_size = 1000,
+                                                       .staged_part_size = 600}),
+                         [](const auto& test) {
+                           return test.index == 0 ? "Spilled" : "Unspilled";
+                         });
 
 }  // namespace
 }  // namespace twinleaf::transaction

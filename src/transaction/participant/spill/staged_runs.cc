@@ -114,6 +114,27 @@ std::string MakeStagingPrefix(TransactionId id) {
   return prefix;
 }
 
+std::string MakeStagedPartKey(TransactionId id, uint64_t part_index) {
+  std::string key = MakeStagingPrefix(id);
+  ByteWriter(&key).WriteVarint(part_index);
+  return key;
+}
+
+StatusOr<std::string> ReadStagedBatch(storage::RowReader& rows, PartitionId partition,
+                                      TransactionId id, uint64_t part_count) {
+  std::string batch;
+  std::string part;
+  for (uint64_t i = 0; i < part_count; ++i) {
+    TL_ASSIGN_OR_RETURN(const bool exists, rows.Get(partition, MakeStagedPartKey(id, i),
+                                                    storage::ReadMode::kBlocking, &part));
+    if (!exists)
+      return MakeError(errors::kCorruption, "part {} of a staged transaction is missing", i);
+    if (i == 0) batch.reserve(part_count * part.size());
+    batch.append(part);
+  }
+  return batch;
+}
+
 Status RunStager::EncodePart(std::string* batch) {
   for (const size_t end_size = batch->size() + part_size_;
        batch->size() < end_size && !is_complete();) {

@@ -16,6 +16,13 @@ namespace twinleaf::transaction {
 // Returns the start of the keys of all rows that stage the transaction `id`.
 std::string MakeStagingPrefix(TransactionId id);
 
+// The key of a part of a staged branch that has not spilled.
+std::string MakeStagedPartKey(TransactionId id, uint64_t part_index);
+
+// Returns the batch of mutations that such a branch has staged in `rows`. Blocks.
+StatusOr<std::string> ReadStagedBatch(storage::RowReader& rows, PartitionId partition,
+                                      TransactionId id, uint64_t part_count);
+
 // Merges the spill files of a branch into one run of each kind, whose blocks are rows of the
 // partition. A block's key ends with the key of its last entry, so a search is one seek, and a new
 // primary reads nothing in advance. docs/internals/spilling.md specifies the format.

@@ -25,17 +25,22 @@ constexpr size_t kWriteSetShare = 4;
 constexpr size_t kMaxKeptCommitSize = 2 << 10;
 constexpr size_t kReservationStep = 64 << 10;
 
-bool PinHistory(const PartitionHistory& history, const std::shared_ptr<Partition>& partition,
-                Timestamp timestamp, Snapshot& snapshot) {
+}  // namespace
+
+bool ShardHistory::PinHistory(const PartitionHistory& history,
+                              const std::shared_ptr<Partition>& partition, Timestamp timestamp,
+                              Snapshot& snapshot) const {
   std::optional<PastState> state = history.FindState(timestamp);
   if (!state) return false;
+  for (std::shared_ptr<WriteSet>& write_set : state->write_sets) {
+    write_set = staged_sets_.LoadWriteSet(write_set);
+    if (write_set == nullptr) return false;
+  }
   snapshot.PinPastState(
       partition, *std::move(state),
       history.GetMinimumVersions(timestamp, partition->schema_versions().minimum_versions()));
   return true;
 }
-
-}  // namespace
 
 void ShardHistory::StartRecording() {
   unused_tick_count_ = 0;
@@ -127,8 +132,10 @@ void ShardHistory::AddRecord(PartitionId id, Lsn lsn, std::string_view payload) 
       }
       break;
     }
-    case RecordType::kStagedCommit:
     case RecordType::kAppliedPart:
+      staged_sets_.HandlePartApplied(*shard_.store, id, record->transaction);
+      [[fallthrough]];
+    case RecordType::kStagedCommit:
       history.RaiseMaxTimestamp(record->timestamp);
       break;
     case RecordType::kSchemaBarrier:
@@ -143,10 +150,10 @@ void ShardHistory::AddRecord(PartitionId id, Lsn lsn, std::string_view payload) 
   EnforceSizeLimit();
 }
 
-std::shared_ptr<WriteSet> ShardHistory::GetWriteSet(PartitionId id, Lsn lsn,
-                                                    const Record& record) const {
+std::shared_ptr<WriteSet> ShardHistory::GetWriteSet(PartitionId id, Lsn lsn, const Record& record) {
   if (record.type == RecordType::kDeleteRanges || record.type == RecordType::kIngest)
     return nullptr;
+  std::shared_ptr<WriteSet> write_set = staged_sets_.TakeWriteSet(id, record.transaction);
   size_t max_size = shard_.options.max_small_branch_size;
   if (size_ > shard_.options.max_history_size / kWriteSetShare) {
     max_size = std::min(max_size, kMaxKeptCommitSize);
@@ -155,15 +162,16 @@ std::shared_ptr<WriteSet> ShardHistory::GetWriteSet(PartitionId id, Lsn lsn,
   // A new segment then has exactly the state at the record's timestamp.
   if (is_large && IsUnchangedSince(id, record.timestamp)) return nullptr;
   if (const auto& partition = shard_.FindPartition(id)) {
-    if (auto write_set = partition->versions().FindPendingSet(lsn)) return write_set;
+    if (auto pending_set = partition->versions().FindPendingSet(lsn)) return pending_set;
   }
-  if (record.part_count != 0) return nullptr;
+  if (record.part_count != 0 && write_set == nullptr) return nullptr;
   // After a restart, the first segment's rows can already have a replayed record. Its operands must
   // not count twice, and a new segment supplies the same states.
   if (!record.increments.empty() && copies_.at(id).HasSingleStateFrom(record.timestamp)) {
     return nullptr;
   }
-  auto write_set = std::make_shared<WriteSet>(record.transaction, std::string(record.rows));
+  if (write_set == nullptr)
+    write_set = std::make_shared<WriteSet>(record.transaction, std::string(record.rows));
   write_set->increments = record.increments;
   write_set->field_codec = shard_.field_codec;
   write_set->Initialize(WriteSet::State::kCommitted, record.timestamp);
@@ -240,6 +248,7 @@ void ShardHistory::Tick() {
     is_recording_ = false;
     copies_.clear();
     moved_partitions_.clear();
+    staged_sets_ = {};
     size_ = 0;
     return memory_.ForceResize(0);
   }
@@ -253,6 +262,7 @@ void ShardHistory::Tick() {
            !HasRegistration(0, moved.partition->limits().committed_ceiling());
   });
   DropSegments(min_time);
+  staged_sets_.DropUnusedBatches();
   timer_.Start(kHistoryTickPeriod, [this] { Tick(); });
 }
 

@@ -13,6 +13,7 @@
 #include "transaction/participant/partition/partition.h"
 #include "transaction/participant/versions/partition_history.h"
 #include "transaction/participant/versions/snapshot.h"
+#include "transaction/participant/versions/staged_write_sets.h"
 
 namespace twinleaf::transaction {
 
@@ -43,7 +44,10 @@ class ShardHistory {
   void HandleCommitDecided(Timestamp timestamp) {
     max_visible_timestamp_ = std::max(max_visible_timestamp_, timestamp);
   }
-  void HandleCopyDropped(PartitionId id) { copies_.erase(id); }
+  void HandleCopyDropped(PartitionId id) {
+    copies_.erase(id);
+    staged_sets_.HandleCopyDropped(id);
+  }
   void HandlePrimaryStarted(const Partition& partition);
   // Precedes Partition::Stop().
   void HandlePrimaryStopping(const std::shared_ptr<Partition>& partition);
@@ -73,9 +77,11 @@ class ShardHistory {
     MonotonicTime stop_time;
   };
 
+  bool PinHistory(const PartitionHistory& history, const std::shared_ptr<Partition>& partition,
+                  Timestamp timestamp, Snapshot& snapshot) const;
   void AddRecord(PartitionId id, Lsn lsn, std::string_view payload);
   // Returns null if the rows of `record` are not worth keeping, or are not known.
-  std::shared_ptr<WriteSet> GetWriteSet(PartitionId id, Lsn lsn, const Record& record) const;
+  std::shared_ptr<WriteSet> GetWriteSet(PartitionId id, Lsn lsn, const Record& record);
   // Starts the history of partition `id` with the present `rows`.
   void AddCopy(PartitionId id, std::shared_ptr<storage::RowReader> rows);
   void AddSegmentToAllCopies();
@@ -90,6 +96,7 @@ class ShardHistory {
   bool is_recording_ = false;
   int unused_tick_count_ = 0;
   std::map<PartitionId, PartitionHistory> copies_;
+  mutable StagedWriteSets staged_sets_;  // Readers fill its cache.
   std::list<MovedPartition> moved_partitions_;
   std::map<Timestamp, Registration> registrations_;
   Timestamp max_visible_timestamp_ = 0;
