@@ -18,6 +18,10 @@ namespace twinleaf::execution {
 namespace {
 
 constexpr size_t kMaxBatchSize = size_t{1} << 20;
+// What each full-text entry adds to the size of a batch, beside its row's key. A batch then has at
+// most a few thousand entries, whose commit the holders of its rows wait for.
+constexpr size_t kFulltextEntryCost = 256;
+constexpr size_t kMinBytesPerWord = 4;  // With its separator.
 // Clients wait for the locks of a batch, so it gives up soon. With such a short lock wait it is
 // also the one that ends a deadlock.
 constexpr access::StatementOptions kRowBatchOptions{
@@ -58,7 +62,10 @@ class KeySource {
 class RowBatchProgram : public access::LoadedProgram {
  public:
   RowBatchProgram(catalog::TablePointer table, size_t local_index)
-      : writer_(std::move(table)), local_index_(local_index) {}
+      : writer_(std::move(table)),
+        local_index_(local_index),
+        has_fulltext_index_(std::ranges::any_of(
+            writer_.codecs(), [](const IndexCodec& codec) { return codec.index().is_fulltext; })) {}
 
   Status Run(access::ProgramContext& context) const override {
     ByteReader arguments(context.GetSharedArguments());
@@ -99,12 +106,17 @@ class RowBatchProgram : public access::LoadedProgram {
       if (!exists) continue;
       ++row_count;
       batch_size += value.size();
+      const bool writes_words =
+          has_fulltext_index_ && (adds_data || mode == access::LockMode::kExclusive);
+      if (writes_words || local_index_ != 0)
+        TL_RETURN_IF_ERROR(writer_.codecs().front().DecodeValue(value, &row));
+      if (writes_words)
+        batch_size += EstimateWordCount(row) * (kFulltextEntryCost + keys.key().size());
       if (local_index_ == 0) {
         ByteWriter writer(&context.GetOutput());
         writer.WriteBool(true);
         writer.WriteString(value);
       } else {
-        TL_RETURN_IF_ERROR(writer_.codecs().front().DecodeValue(value, &row));
         TL_RETURN_IF_ERROR(
             TableWriter::BackfillEntry(writer_.codecs()[local_index_], row, entries));
       }
@@ -119,8 +131,23 @@ class RowBatchProgram : public access::LoadedProgram {
   }
 
  private:
+  // Returns a bound for the full-text entries of `row` that the batch can write or delete.
+  size_t EstimateWordCount(RowView row) const {
+    size_t text_size = 0;
+    for (size_t i = 0; i < writer_.codecs().size(); ++i) {
+      const catalog::Index& index = writer_.codecs()[i].index();
+      if (!index.is_fulltext || (local_index_ != 0 && i != local_index_)) continue;
+      for (const catalog::IndexColumn& part : index.columns) {
+        const Value& text = row[part.position];
+        if (text.kind() == ValueKind::kString) text_size += text.GetString().size();
+      }
+    }
+    return text_size / kMinBytesPerWord;
+  }
+
   TableWriter writer_;
   size_t local_index_;
+  bool has_fulltext_index_;
 };
 
 // One batch of a pass over a table.
