@@ -29,6 +29,8 @@ void StatusCollector::HandleReply(NodeId node_id, StatusReply reply) {
   if (reply.query_id() != query_id_ || !timer_.is_pending()) return;
   distributor_->FetchVersion(node_id, reply.status().map_version());
   reports_.push_back(std::move(*reply.mutable_status()));
+  const topology::Node* node = distributor_->map()->FindNode(node_id);
+  if (node != nullptr && node->role() == topology::Node::LEAF) awaited_down_leaf_ids_.clear();
   StopWaitingFor(node_id);
 }
 
@@ -43,19 +45,30 @@ void StatusCollector::StartQuery() {
     // The map has a running leaf as down if it is degraded or detached.
     const bool is_detached =
         node.assignment() == topology::Node::DETACHED && !silent_ids_.contains(node.id());
-    if (!node.is_down() || node.is_degraded() || is_detached) awaited_ids_.insert(node.id());
+    if (!node.is_down() || node.is_degraded() || is_detached) {
+      awaited_ids_.insert(node.id());
+    } else if (node.role() == topology::Node::LEAF) {
+      awaited_down_leaf_ids_.insert(node.id());
+    }
   }
-  timer_.Start(awaited_ids_.empty() ? Duration::zero() : kQueryTimeout, [this] { FinishQuery(); });
+  timer_.Start(IsQueryComplete() ? Duration::zero() : kQueryTimeout, [this] { FinishQuery(); });
 }
 
 void StatusCollector::StopWaitingFor(NodeId node_id) {
-  if (awaited_ids_.erase(node_id) != 0 && awaited_ids_.empty()) FinishQuery();
+  awaited_ids_.erase(node_id);
+  awaited_down_leaf_ids_.erase(node_id);
+  if (timer_.is_pending() && IsQueryComplete()) FinishQuery();
+}
+
+bool StatusCollector::IsQueryComplete() const {
+  return awaited_ids_.empty() && awaited_down_leaf_ids_.empty();
 }
 
 void StatusCollector::FinishQuery() {
   timer_.Cancel();
   silent_ids_.merge(awaited_ids_);
   awaited_ids_.clear();
+  awaited_down_leaf_ids_.clear();
   const auto status =
       topology::ClusterStatus::Create(distributor_->map(), std::exchange(reports_, {}));
   for (Callback& callback : std::exchange(callbacks_, {})) callback(status);

@@ -30,12 +30,16 @@ class StatusCollector {
  private:
   void StartQuery();
   void StopWaitingFor(NodeId node_id);
+  bool IsQueryComplete() const;
   void FinishQuery();
 
   rpc::Transport* transport_;
   MapDistributor* distributor_;
   uint64_t query_id_;
   std::set<NodeId> awaited_ids_;
+  // The leaves that the map has as down are awaited only until any leaf has replied. Without a
+  // master, no new map says that one has returned.
+  std::set<NodeId> awaited_down_leaf_ids_;
   // The nodes that have not replied since a query timed out.
   std::set<NodeId> silent_ids_;
   std::vector<topology::NodeStatus> reports_;

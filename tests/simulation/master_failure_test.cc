@@ -341,5 +341,33 @@ TEST(RandomizedRunTest, OneSeedReproducesARun) {
   EXPECT_EQ(RunRandomizedFaults(options).event_count, RunRandomizedFaults(options).event_count);
 }
 
+// The readiness check of an aggregator without a master depends on such a report.
+TEST_F(MasterFailureTest, StatusHasTheReturnedLeafThatTheMapHasAsDown) {
+  StartCluster({.aggregator_count = 2, .leaf_count = 2});
+  SimulatedNode& master = cluster_->GetMaster();
+  SimulatedNode& survivor = cluster_->GetAggregator(&master == &cluster_->GetAggregator(0) ? 1 : 0);
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  leaf.Kill();
+  ASSERT_TRUE(
+      cluster_->WaitUntil([&] { return survivor.GetMap()->FindNode(leaf.id())->is_down(); }));
+  master.Kill();
+  cluster_->GetLeaf(1).Kill();
+  cluster_->RunFor(seconds(2));
+  EXPECT_THAT(cluster_->QueryStatus(survivor)->loads, testing::IsEmpty());
+
+  ASSERT_EQ(leaf.Start(), OkStatus());
+  cluster_->RunFor(seconds(3));
+  ASSERT_TRUE(survivor.GetMap()->FindNode(leaf.id())->is_down());
+  // The leaf replies after the links to the other nodes have failed.
+  cluster_->fabric().SetBlocked(leaf.name(), survivor.name(), true);
+  std::optional<topology::ClusterStatus> status;
+  survivor.control().QueryClusterStatus(
+      [&](topology::ClusterStatus result) { status = std::move(result); });
+  cluster_->RunFor(milliseconds(300));
+  cluster_->fabric().SetBlocked(leaf.name(), survivor.name(), false);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return status.has_value(); }));
+  EXPECT_EQ(status->loads.size(), 1);
+}
+
 }  // namespace
 }  // namespace twinleaf::simulation

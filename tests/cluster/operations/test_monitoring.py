@@ -23,7 +23,6 @@ from tests.cluster.harness import (
 )
 from tests.cluster.operations.test_deployment import run_node
 from tests.conftest import FIRST_PORT
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 def get_url(cluster, node_name, path):
@@ -71,24 +70,10 @@ def fetch_reason(url):
 
 
 def expect_readiness(url, timeout_seconds):
-    try:
-        wait_until(lambda: fetch_reason(url) == "ready\n", "readiness", timeout_seconds)
-    except TimeoutError as error:
-        assert_known_bug_fixed(False, str(error))
+    wait_until(lambda: fetch_reason(url) == "ready\n", "readiness", timeout_seconds)
 
 
-@pytest.mark.parametrize(
-    "is_simultaneous",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=known_bug(
-                "journal/bugs/open/readiness-ignores-down-leaf.md", is_deterministic=False
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_simultaneous", [True, False])
 def test_aggregator_that_reaches_no_node_is_not_ready(start_cluster, is_simultaneous):
     cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
     url = get_url(cluster, "aggregator-1", "/health/ready")
@@ -103,7 +88,6 @@ def test_aggregator_that_reaches_no_node_is_not_ready(start_cluster, is_simultan
     expect_readiness(url, 60)
 
 
-@known_bug("journal/bugs/open/readiness-ignores-down-leaf.md", is_deterministic=False)
 def test_aggregator_is_ready_once_a_leaf_that_was_declared_down_returns(start_cluster):
     cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
     url = get_url(cluster, "aggregator-1", "/health/ready")
