@@ -26,6 +26,6 @@ transaction gets error 1213.
 The same load now has no error in 6,322 transactions. Without contention, the cost is two bytes in each write call and no
 message. Each cycle still stands for at least the 4 ms until its first probe.
 
-**Limits.** A statement that changes its session or has sent rows cannot run again, and spilled locks cannot be released.
+**Limits.** A statement that has sent rows cannot run again, and spilled locks cannot be released.
 
 **Tests.** `LockContentionTest` and `RevocableLockTest`.

@@ -166,14 +166,14 @@ class StatementRunner : public CompiledStatement {
  private:
   StatusOr<StatementResult> RunAttempt(int attempt, StatementContext& context,
                                        ResultSink* sink) const {
-    CallChannel channel(
-        context.session, context.client->GetPartitionCount(),
-        {.is_restartable = attempt == 1 && !has_side_effects_,
-         .restarts_after_deadlock = attempt < kMaxAttemptCount && !has_side_effects_,
-         .locks_all_copies = locks_all_copies_,
-         .timeout = context.timeout,
-         .lock_wait_timeout = context.lock_wait_timeout},
-        table_locks_);
+    const bool can_run_again = !has_side_effects_ || context.undo_side_effects != nullptr;
+    CallChannel channel(context.session, context.client->GetPartitionCount(),
+                        {.is_restartable = attempt == 1 && !has_side_effects_,
+                         .restarts_after_deadlock = attempt < kMaxAttemptCount && can_run_again,
+                         .locks_all_copies = locks_all_copies_,
+                         .timeout = context.timeout,
+                         .lock_wait_timeout = context.lock_wait_timeout},
+                        table_locks_);
     Frame frame(layout_, context, channel, is_single_call_);
     StatusOr<StatementResult> result = RunBody(frame, sink);
     Status status = result.status();

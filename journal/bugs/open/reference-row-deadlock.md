@@ -14,8 +14,7 @@ statement gives up its own locks and runs again, and first waits for the reader'
 **Cost:** A real deadlock of such a statement was reported only after nine more attempts. In a load with many such deadlocks, that
 cut commits to a third or a quarter. Probes now [tell the two kinds of cycle apart](../../design/lock-order.md).
 
-**Open:** A locking `SELECT` that changes its session, as by assigning a user variable, is not run again after a deadlock. So
-`test_lock_of_a_reference_row_that_assigns_a_variable_only_waits` is expected to fail. And each attempt lets new readers in, so beside
+**Open:** Each attempt lets new readers in, so beside
 joins that overlap all the time the writer loses all nine, and the tenth aborts the youngest transaction: 75 readers in 7 s, for 29 writes, in
 an independent model-run test of the fix (`test_update_of_a_reference_row_only_waits_for_overlapping_joins`). A fix must keep new readers
 out and let those with a lock on another copy pass, which a leaf cannot tell apart. Not attempted.

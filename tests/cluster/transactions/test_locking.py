@@ -560,7 +560,6 @@ def test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder(
         assert (get_error_number(reader, *joins, "COMMIT"), result.result()) == (0, 0)
 
 
-@known_bug("journal/bugs/open/reference-row-deadlock.md", is_deterministic=False)
 def test_lock_of_a_reference_row_that_assigns_a_variable_only_waits(sessions, executor):
     reader, updater, *_ = sessions
     create_jobs(reader, 20)
@@ -574,9 +573,7 @@ def test_lock_of_a_reference_row_that_assigns_a_variable_only_waits(sessions, ex
         )
         wait([result], 10 * BLOCKING_SECONDS)
         errors = get_error_number(reader, f"{join} > 0", "COMMIT"), result.result()
-        assert_known_bug_fixed(
-            errors == (0, 0), f"the two transactions of one row got errors {errors}"
-        )
+        assert errors == (0, 0)
 
 
 @known_bug("journal/bugs/open/reference-row-deadlock.md", is_deterministic=False)

@@ -96,6 +96,15 @@ TEST_F(LockContentionTest, LockingReadsInKeyOrderDoNotDeadlock) {
   });
 }
 
+TEST_F(LockContentionTest, LockingReadsThatAssignVariablesDoNotDeadlock) {
+  ExpectNoDeadlock([](const std::set<int>& keys) {
+    return std::vector{
+        fmt::format("SELECT @units := units FROM items WHERE id IN ({}) ORDER BY id FOR UPDATE",
+                    fmt::join(keys, ",")),
+        FormatUpdate(keys)};
+  });
+}
+
 TEST_F(LockContentionTest, RangeLocksDoNotDeadlock) {
   ExpectNoDeadlock([](const std::set<int>& keys) {
     return std::vector{fmt::format("SELECT units FROM items WHERE id BETWEEN {} AND {} FOR UPDATE",
