@@ -19,4 +19,10 @@ B from one that is cut off, has the decision, and has shown it to readers. B wou
 **Reads of those rows** must fail as well: the old value is stale in the first run, and the new one was refused in the second. Not even the
 keys that the transaction has only locked can be freed: a late vote of B could order it after the transaction that takes them.
 
+**Independent check of the argument,** by a model-run review by someone who did not write it. It holds for a commit in one round: the
+survivors cannot decide, and cannot serve those rows. It does not show that no safe protocol exists. The prepare record could say that
+the decision will be stored on a majority of the voters, and a coordinator without that majority could use the present commit. That keeps
+promise 6, and leaves this bug only to commits without a quorum. It costs a round and a sync on the voters for every commit in several
+pairs, and makes five nodes the limit of their rate. It is not built.
+
 **Test.** `test_healthy_pair_frees_the_rows_of_a_commit_that_lost_its_aggregator` is expected to fail.

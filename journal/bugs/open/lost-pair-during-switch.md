@@ -17,6 +17,11 @@ has added since.
 still get 1213. A lost pair cannot be told from one that still serves an aggregator with the old definition, and nothing
 would detect that the new sequence repeats an id which that aggregator has stored.
 
+**Independent check of the argument,** by a model-run review by someone who did not write it. It holds only for the present order of
+steps, in which the new sequence is published before the old one is fenced. A safe protocol exists. A reversible version that refuses
+inserts could be fenced first, and the new sequence published after that. If the fence fails, no node has used the new sequence, so the master
+can publish the old one again. That needs a new state of a table, and a job that steps back and tries again. It is not built.
+
 **Tests.** `PrimaryKeyChangeTest.WritesContinueIfAPairIsLostBeforeTheFence`, `ChecksAndIdsContinueIfAPairIsLostBeforeTheFence`,
 `LockingReadsExcludeEachOtherIfTheJobLosesItsLockBeforeItsFence` and
 `SequenceRestartTest.InsertsContinueIfAPairIsLostBeforeTheFence`. The case `insert-without-unique-key` of

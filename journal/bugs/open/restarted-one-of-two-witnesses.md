@@ -21,5 +21,15 @@ stops in the first run, or B never takes over from a leaf that does not answer.
 **Choice.** The takeover stays. Without it, every loss of a solo leaf in such a cluster would need an operator, and that
 takes two failed nodes. This outage takes three, loses nothing, and ends by itself when the aggregator returns.
 
+**Independent check of the argument: it holds.** A model-run review by someone who did not write it tried three ways out.
+
+| Attempt | Why it fails |
+|---|---|
+| Serve if A was never paused | A's lease lapses while X restarts. From then on, a split that leaves A alone looks the same as the pause |
+| X syncs each fence before it answers | It does. The image of the second run is older than the fence, and the assumptions allow one such disk |
+| A takeover leaves a mark on A | A is unreachable in both runs |
+
+Only a restart of X within one lease of 0.5 s could be told apart, which no real restart can be relied on to meet.
+
 **Tests.** `test_solo_leaf_serves_with_a_restarted_witness_and_no_quorum[2]` is the first run, and is expected to fail.
 `WitnessLogTest.OneOfTwoWitnessesDoesNotReviveTheFormerPrimary` is the second.

@@ -11,5 +11,9 @@ earlier error 1180 would be true, but would replace the known outcomes after a r
 application cannot retry. A client that prefers that has its own timeout. The other delays were measured
 at a load average of up to 340, and have no diagnosis.
 
+**Independent check of the argument,** by a model-run review by someone who did not write it. It holds for error 1213: no timeout
+makes that true, so such a write cannot fail with a retryable error. The 20 s are a choice and no necessity. An earlier error 1180 is safe,
+but is not the retryable error of promise 5 either, and would replace the known outcome after each restart of both leaves. So the wait stays.
+
 **Test.** `test_write_to_a_lost_pair_fails_fast` is expected to fail. The others are timings: see `refusal_p99_ms` of
 the scenarios `*-with-faults` and `everything-kill` on 240 nodes.
