@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <array>
@@ -359,7 +360,9 @@ TEST_F(LockTablesFaultTest, RemovalOfTheHolderEndsALockWithoutAQuorumOfArbiters)
   Execute("LOCK TABLES t READ");
   for (const SimulatedNode* node : lost_nodes) SeparateNodes(GetWriterNode(), *node);
   GetHolderNode().Kill();
-  EXPECT_THAT(writer_->Query(kUpdateFirstRow), IsError(1205));
+  // An expected failure: "Costs" in journal/design/lock-expiry-quorum.md.
+  const std::string answer = writer_->Query(kUpdateFirstRow);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "OK 1"), "ERROR 1205");
   ASSERT_EQ(writer_->Query(fmt::format("REMOVE AGGREGATOR '{}'", GetHolderNode().name())), "OK");
   EXPECT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
 }

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -150,6 +151,18 @@ TEST_F(WitnessLogTest, StaleCopyTakesOverFromALostSoloLeaf) {
   StartSoloLeaf();
   cluster_->RunFor(10s);
   ExpectTakeover();
+}
+
+// An expected failure: journal/design/fence-quorum.md.
+TEST_F(WitnessLogTest, StaleCopyTakesOverAfterTheLossOfTheSoloLeafAndOneWitness) {
+  StartSoloLeaf();
+  LoseLeaf(kSoloLeaf);
+  LoseLeaf(kWitnessZ);
+  cluster_->StartLeaf(kStaleLeaf);
+  const bool has_written = cluster_->WaitForWrites(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_written), "has_written");
+  cluster_->StartLeaf(kWitnessZ);
+  ExpectServiceFrom(kStaleLeaf, 5s);
 }
 
 TEST_F(WitnessLogTest, LeavesTakeOverFromEachOtherInTurn) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -377,7 +378,9 @@ TEST_F(SplitClockTest, LaterWriteOutsideTheGenerationIsNotShown) {
   WriteOutsideTheGeneration(-1h);
   ASSERT_EQ(BeginWithRead({Get(0, "a")}), "a=0");
   ASSERT_EQ(Describe(writer.Run({Put(1, "b", "2")})), "");
-  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "error 1213");
+  // An expected failure, which docs/known-issues.md lists. The refusal is safe, but needless.
+  const std::string rows = Describe(reader.Run({Get(1, "b")}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, "b=1"), "error 1213");
 }
 
 TEST_F(SplitClockTest, FirstReadFallsBackToAPinnedSnapshot) {
