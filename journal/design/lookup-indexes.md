@@ -36,6 +36,9 @@ in one partition first, and no longer deadlock with each other.
 
 ## Which indexes
 
+Release 0.4.0 gave every foreign key a lookup index. That made the [deletion of a child need its parent's
+partition](../bugs/fixed/schema/child-delete-needs-parent-partition.md), so foreign keys now get one only under `auto_global_indexes`.
+
 A lookup index on a status would make most writes depend on one partition, so that the failure of one pair stops them all. Other
 indexes than those of foreign keys therefore need a measurement. The sampler is that of commit f09a982, without its histograms. The
 measure is the mean number of rows with the value of a random row, which a single frequent value dominates: a value with the

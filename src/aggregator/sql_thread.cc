@@ -44,6 +44,10 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
            },
            [](const topology::CatalogState& standby, topology::CatalogState& source) {
              return RemoveForeignRoles(standby, source).status();
+           },
+           [this] {
+             const VariableDefinition& variable = **FindVariable("auto_global_indexes");
+             return GetMetadata()->global_variables.Get(variable).GetUint() != 0;
            }},
           /*runs_jobs=*/index == 0) {
   DecodeMetadata();

@@ -44,6 +44,8 @@ StatusOr<SnapshotPointer> CatalogStore::GetSnapshot() {
   }
   TL_ASSIGN_OR_RETURN(snapshot->jobs, DecodeJobs(state));
   snapshot->has_binary_log = topology::ReadChangeLogState(state).has_binary_log();
+  snapshot->has_auto_global_indexes =
+      resources_.has_auto_global_indexes && resources_.has_auto_global_indexes();
   return snapshot_ = std::move(snapshot);
 }
 

@@ -60,6 +60,8 @@ struct Resources {
   // on a thread that runs jobs.
   std::function<Status(const topology::CatalogState& standby, topology::CatalogState& source)>
       restrict_source_accounts;
+  // Optional. Returns that variable as of the current map.
+  std::function<bool()> has_auto_global_indexes;
   // SchemaService sets it. See AccessStorage().
   io::FiberGroup* storage_fibers = nullptr;
 };

@@ -201,9 +201,9 @@ Status AcceptValue(Value* /*value*/, SessionSettings* /*settings*/) { return OkS
 constexpr bool kOnlyDefault = true;
 
 constexpr VariableDefinition kVariables[] = {
-    // Lets ANALYZE TABLE end the fan-out of selective indexes. It is off because each write then
-    // needs
-    // more partitions. Turn it on for a schema from MySQL; see journal/design/lookup-indexes.md.
+    // Ends the fan-out of foreign keys, and lets ANALYZE TABLE end that of selective indexes. It is
+    // off because each write then needs more partitions. Turn it on for a schema from MySQL on many
+    // leaves; see journal/design/lookup-indexes.md.
     {"auto_global_indexes", kBoolean, "0", AcceptValue},
     {"auto_increment_increment", kInteger, "1",
      SetSequenceParameter<&SessionSettings::auto_increment_increment>},

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "ddl/definitions/transition.h"
+
 namespace twinleaf::ddl {
 namespace {
 
@@ -32,6 +34,16 @@ const Index* FindReusableIndex(const Table* old_table, const Index& index) {
   return is_unchanged ? old_table->FindLookupIndex(*old_index) : nullptr;
 }
 
+bool RequestsLookupForKey(const Index& index, const ForeignKey& key) {
+  return index.lookup_part_count != 0 && index.lookup_part_count <= key.columns.size() &&
+         index.StartsWith(key.columns);
+}
+
+bool RequestsLookupForAnyKey(const Index& index, const Table& table) {
+  return std::ranges::any_of(
+      table.foreign_keys, [&](const ForeignKey& key) { return RequestsLookupForKey(index, key); });
+}
+
 }  // namespace
 
 void RemoveLookupIndexes(Table& table) {
@@ -41,11 +53,13 @@ void RemoveLookupIndexes(Table& table) {
 void AddLookupIndexes(const Table* old_table, Table& table, ChangeBuilder& builder) {
   std::vector<Index> lookups;
   for (Index& index : table.indexes) {
-    if (table.IsRoutedByPrefix(index, index.lookup_part_count)) {
+    const Index* old_lookup = FindReusableIndex(old_table, index);
+    const bool is_withheld = old_lookup == nullptr && !builder.snapshot().has_auto_global_indexes &&
+                             RequestsLookupForAnyKey(index, table);
+    if (is_withheld || table.IsRoutedByPrefix(index, index.lookup_part_count)) {
       index.lookup_part_count = 0;
     }
     if (index.lookup_part_count == 0) continue;
-    const Index* old_lookup = FindReusableIndex(old_table, index);
     Index& lookup = lookups.emplace_back(
         Index{.id = old_lookup != nullptr ? old_lookup->id : builder.AllocateId(),
               .name = index.GetLookupName(),
@@ -91,6 +105,21 @@ void ReleaseLookupIndexes(const Table& old_table, Table& table) {
       }
     }
   }
+}
+
+bool HasForeignKeyLookupIndex(const Table& table) {
+  return std::ranges::any_of(
+      table.indexes, [&](const Index& index) { return RequestsLookupForAnyKey(index, table); });
+}
+
+Status PlanLookupIndexRemoval(const catalog::TablePointer& table, ChangeBuilder& builder) {
+  TableTransition transition{table, *table};
+  RemoveLookupIndexes(transition.new_table);
+  for (Index& index : transition.new_table.indexes) {
+    if (RequestsLookupForAnyKey(index, *table)) index.lookup_part_count = 0;
+  }
+  AddLookupIndexes(table.get(), transition.new_table, builder);
+  return PlanTransition(transition, builder);
 }
 
 }  // namespace twinleaf::ddl

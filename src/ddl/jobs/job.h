@@ -26,6 +26,7 @@ struct CatalogSnapshot {
   catalog::CatalogPointer catalog;
   JobMap jobs;
   bool has_binary_log = false;
+  bool has_auto_global_indexes = false;
 };
 
 StatusOr<JobMap> DecodeJobs(const topology::CatalogState& state);

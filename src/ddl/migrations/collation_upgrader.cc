@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/migrations/generated_values.h"
@@ -22,10 +23,17 @@ namespace {
 
 constexpr std::string_view kOperation = "UPGRADE COLLATION";
 constexpr std::string_view kGeneratedValuesOperation = "UPGRADE GENERATED VALUES";
+constexpr std::string_view kLookupIndexesOperation = "DROP LOOKUP INDEXES";
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
 
 bool IsUpgrade(const Job& job) {
-  return job.operation() == kOperation || job.operation() == kGeneratedValuesOperation;
+  return job.operation() == kOperation || job.operation() == kGeneratedValuesOperation ||
+         job.operation() == kLookupIndexesOperation;
+}
+
+std::string_view GetOperation(const CollationUpgrade& upgrade) {
+  if (upgrade.drops_lookup_indexes) return kLookupIndexesOperation;
+  return upgrade.computes_generated_values ? kGeneratedValuesOperation : kOperation;
 }
 
 // The catalog has this entry once the job of the column has been rolled back.
@@ -34,6 +42,8 @@ std::string MakeFailureKey(const catalog::Table& table, uint32_t position) {
 }
 
 std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
+  if (upgrade.drops_lookup_indexes)
+    return {fmt::format("failed_upgrade/{}/lookup_indexes", upgrade.table->id)};
   if (upgrade.computes_generated_values)
     return {fmt::format("failed_upgrade/{}/generated_values", upgrade.table->id)};
   if (upgrade.positions.empty())
@@ -85,6 +95,21 @@ bool AreAllCopiesAvailable(const topology::ClusterMap& map) {
     return IsServing(partition, get_leaf) && partition.unrepaired_epoch() == 0 &&
            CountAvailableCopies(partition, get_leaf) == partition.copies_size();
   });
+}
+
+// Release 0.4.0 gave foreign keys lookup indexes without auto_global_indexes.
+std::vector<CollationUpgrade> ListLookupIndexRemovals(const CatalogSnapshot& snapshot,
+                                                      const topology::CatalogState& state) {
+  std::vector<CollationUpgrade> removals;
+  if (snapshot.has_auto_global_indexes) return removals;
+  for (const auto& [id, table] : snapshot.catalog->tables()) {
+    const CollationUpgrade removal{.table = table, .drops_lookup_indexes = true};
+    if (HasForeignKeyLookupIndex(*table) && table->CheckUniqueKeys().ok() &&
+        !state.entries().contains(ListFailureKeys(removal)[0])) {
+      removals.push_back(removal);
+    }
+  }
+  return removals;
 }
 
 }  // namespace
@@ -142,14 +167,15 @@ std::vector<CollationUpgrade> ListGeneratedValueUpgrades(const catalog::Catalog&
 Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder) {
   const catalog::Table& table = *upgrade.table;
   TL_RETURN_IF_ERROR(builder.LockTable(table));
-  builder.DescribeJob(upgrade.computes_generated_values ? kGeneratedValuesOperation : kOperation,
-                      {table.database, table.name});
+  builder.DescribeJob(GetOperation(upgrade), {table.database, table.name});
   Job& job = builder.job();
   job.set_table_id(table.id);
   const auto plan_columns =
       upgrade.computes_generated_values ? PlanCurrentGeneratedValues : PlanCurrentWeights;
+  const auto plan_indexes =
+      upgrade.drops_lookup_indexes ? PlanLookupIndexRemoval : PlanPrefixIndexRebuild;
   TL_RETURN_IF_ERROR(upgrade.positions.empty()
-                         ? PlanPrefixIndexRebuild(upgrade.table, builder)
+                         ? plan_indexes(upgrade.table, builder)
                          : plan_columns(upgrade.table, upgrade.positions, builder));
   for (Step& step : *job.mutable_rollback_steps()) {
     for (const std::string& key : ListFailureKeys(upgrade)) (*step.mutable_puts())[key] = "1";
@@ -194,6 +220,9 @@ std::vector<CollationUpgrade> CollationUpgrader::ListDueUpgrades() {
   std::vector<CollationUpgrade> upgrades = ListCollationUpgrades(
       *(*snapshot)->catalog, state, key_checker_.ListCollidingScopes(*(*snapshot)->catalog));
   if (versions.second >= cluster_version::kSafetyFixes) {
+    // They come first, because they need no disk space.
+    const std::vector<CollationUpgrade> removals = ListLookupIndexRemovals(**snapshot, state);
+    upgrades.insert(upgrades.begin(), removals.begin(), removals.end());
     std::ranges::move(ListGeneratedValueUpgrades(*(*snapshot)->catalog, state),
                       std::back_inserter(upgrades));
   }
@@ -276,10 +305,8 @@ Status CollationUpgrader::StartNextJob() {
       TL_RETURN_IF_ERROR(
           JobEditor(*snapshot, builder.editor(), now).StartJob(builder.job()).status());
     } else {
-      spdlog::warn("Table {:?} keeps legacy {}: {:?}",
-                   upgrade.table->database + "." + upgrade.table->name,
-                   upgrade.computes_generated_values ? "generated values" : "collations",
-                   GetMessage(status));
+      spdlog::warn("The job {} skips table {:?}: {:?}", GetOperation(upgrade),
+                   upgrade.table->database + "." + upgrade.table->name, GetMessage(status));
       for (const std::string& key : ListFailureKeys(upgrade)) builder.editor().PutEntry(key, "1");
     }
     return store_.Submit(builder.editor());

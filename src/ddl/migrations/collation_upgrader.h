@@ -16,7 +16,8 @@
 
 // Gives the columns with a legacy collation the weights of MySQL, by ordinary schema jobs. See
 // journal/bugs/fixed/sql/legacy-collation-weights.md. The same scheduler runs the jobs that compute
-// the generated values of earlier releases again.
+// the generated values of earlier releases again, and those that drop the lookup indexes of foreign
+// keys.
 namespace twinleaf::ddl {
 
 // The columns of one job: all that need no work on rows, all of the table's keys, or one other.
@@ -26,6 +27,7 @@ struct CollationUpgrade {
   std::vector<uint32_t> positions;
   bool rewrites_rows = false;
   bool computes_generated_values = false;  // Those at `positions`. No collation changes.
+  bool drops_lookup_indexes = false;       // Those of its foreign keys. Nothing else changes.
 };
 
 // Omits the columns in `colliding_scopes`, those with members that would be equal, those that must

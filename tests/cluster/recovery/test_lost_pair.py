@@ -11,7 +11,6 @@ from tests.cluster.recovery.test_multiple_failures import (
     make_update,
 )
 from tests.conftest import FIRST_PORT, run_cluster
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 QUERY_TIMEOUT_ERROR = 3024
 
@@ -37,11 +36,9 @@ def connection_and_child_id():
             yield connection, child_id
 
 
-@known_bug("journal/bugs/open/child-delete-needs-parent-partition.md")
 def test_child_is_deleted_without_its_parent(connection_and_child_id):
     connection, child_id = connection_and_child_id
-    number = get_error_number(connection, f"DELETE FROM children WHERE id = {child_id}")
-    assert_known_bug_fixed(number == 0, f"the DELETE gets error {number}")
+    assert get_error_number(connection, f"DELETE FROM children WHERE id = {child_id}") == 0
 
 
 def test_shared_lock_of_a_reference_table_uses_a_healthy_copy(connection_and_child_id):

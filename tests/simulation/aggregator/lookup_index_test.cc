@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <string>
 
@@ -20,6 +21,7 @@ class LookupIndexTest : public ClusterFixture {
  protected:
   void SetUp() override {
     StartSqlCluster({.leaf_count = 4, .partition_count = 8});
+    Execute("SET GLOBAL auto_global_indexes = ON");
     Execute(
         "CREATE VIEW numbers AS WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r "
         "WHERE n < 49) SELECT n FROM r");
@@ -58,6 +60,31 @@ TEST_F(LookupIndexTest, ALockingSearchKeepsRowsOutOfAllPartitions) {
   EXPECT_THAT(other->Query("UPDATE child SET amount = 1 WHERE id = 100"), StartsWith("ERROR 1205"));
 }
 
+// An expected failure: "Locks" in journal/design/lookup-indexes.md.
+TEST_F(LookupIndexTest, AnInsertBetweenTheCallsOfALockingSearchDoesNotDeadlock) {
+  Execute("INSERT INTO child SELECT n, 1, 0 FROM numbers WHERE n < 6");
+  const auto other = Connect(0);
+  std::string answers = "6 OK 1";
+  for (int round = 0; round < 1200 && answers == "6 OK 1"; ++round) {
+    // Earlier locks keep both transactions from starting again as a whole.
+    Execute("BEGIN");
+    Execute("INSERT INTO parent VALUES (100)");
+    ASSERT_EQ(other->Query("BEGIN"), "OK");
+    ASSERT_EQ(other->Query("INSERT INTO parent VALUES (101)"), "OK 1");
+    client_->SendQuery("SELECT COUNT(*) FROM child WHERE parent_id = 1 FOR UPDATE");
+    cluster_->RunFor(50us * (round % 60));
+    other->SendQuery(fmt::format("INSERT INTO child VALUES ({}, 1, 0)", 10 + round));
+    client_->SendQuery("ROLLBACK");
+    other->SendQuery("ROLLBACK");
+    cluster_->RunFor(500ms);
+    answers = client_->ReadAnswer() + " ";
+    answers += other->ReadAnswer();
+    client_->ReadAnswer();
+    other->ReadAnswer();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answers, "6 OK 1"), "ERROR 1213: Deadlock");
+}
+
 TEST_F(LookupIndexTest, ASnapshotFindsRowsThatHaveLeftTheirValue) {
   Execute("INSERT INTO child VALUES (1, 1, 0), (2, 2, 0)");
   Execute("START TRANSACTION WITH CONSISTENT SNAPSHOT");
@@ -85,6 +112,44 @@ TEST_F(LookupIndexTest, ASearchNeedsOnlyThePartitionsOfTheParentAndItsChildren) 
   }
   EXPECT_GT(available_count, 0);
   EXPECT_LT(available_count, 20);
+}
+
+TEST_F(LookupIndexTest, WithoutTheVariableNoWriteOfAChildNeedsItsFormerParent) {
+  Execute("INSERT INTO child SELECT n, (n + 1) % 50, 0 FROM numbers");
+  Execute("BACKUP DATABASE shop TO 'full'");
+  Execute("SET GLOBAL auto_global_indexes = OFF");
+  Execute("RESTORE DATABASE copied FROM 'full'");
+  Execute(
+      "CREATE TABLE added (id INT PRIMARY KEY, parent_id INT, amount INT, KEY (parent_id, amount)) "
+      "SELECT * FROM child");
+  Execute("ALTER TABLE added ADD FOREIGN KEY (parent_id) REFERENCES parent (id)");
+  cluster_->RunFor(10s);
+  EXPECT_EQ(Query("SELECT COUNT(*), MIN(state), MAX(state) FROM information_schema.schema_jobs "
+                  "WHERE operation = 'DROP LOOKUP INDEXES'"),
+            "2,succeeded,succeeded");
+  EXPECT_THAT(Query("DELETE FROM parent WHERE id = 1"), StartsWith("ERROR 1451"));
+
+  simulation::SimulatedNode& leaf = cluster_->GetPrimary(0);
+  cluster_->FindPartner(leaf)->Kill();
+  leaf.Kill();
+  cluster_->RunFor(15s);
+  const auto is_available = [&](int id) {
+    return Query(fmt::format("SELECT 1 FROM parent WHERE id = {}", id)) == "1";
+  };
+  int tested_count = 0;
+  for (int id = 0; id < 49; ++id) {
+    if (!is_available(id) || is_available(id + 1)) continue;
+    for (const char* table : {"child", "added", "copied.child"}) {
+      EXPECT_EQ(Query(fmt::format("UPDATE {} SET amount = 1 WHERE id = {}", table, id)), "OK 1");
+      if (tested_count % 2 == 0) {
+        EXPECT_EQ(Query(fmt::format("UPDATE {} SET parent_id = id WHERE id = {}", table, id)),
+                  "OK 1");
+      }
+      EXPECT_EQ(Query(fmt::format("DELETE FROM {} WHERE id = {}", table, id)), "OK 1");
+    }
+    ++tested_count;
+  }
+  EXPECT_GE(tested_count, 2);
 }
 
 TEST_F(LookupIndexTest, ARestoreRebuildsLookupIndexesAndUnshardedTables) {
@@ -119,7 +184,6 @@ TEST_F(LookupIndexTest, AnalyzeTableFollowsTheMeasuredSelectivity) {
       "(created), "
       "KEY pair (state, code), KEY queue (state, id), LOCAL KEY declared (code, state))");
   const std::string no_change = "shop.t,analyze,status,OK";
-  Execute("SET GLOBAL auto_global_indexes = ON");
   EXPECT_EQ(Query("ANALYZE TABLE t"), no_change);
   Execute(
       "INSERT INTO t SELECT n, n, n % 3, IF(n % 5 = 0, 0, n), IF(n % 3 = 0, NULL, n), "
@@ -141,7 +205,9 @@ TEST_F(LookupIndexTest, AnalyzeTableFollowsTheMeasuredSelectivity) {
   Execute("UPDATE t SET sparse = 1 WHERE sparse IS NULL");
   EXPECT_EQ(Query("ANALYZE TABLE t"),
             "shop.t,analyze,note,Index 'sparse' no longer has a lookup index;" + no_change);
-  // A foreign key keeps its lookup index without any rows.
+  // A foreign key gets and keeps its lookup index without any rows.
+  EXPECT_THAT(Query("ANALYZE TABLE child"), HasSubstr("status,OK"));
+  EXPECT_THAT(Query("EXPLAIN SELECT * FROM child WHERE parent_id = 1"), HasSubstr("lookup("));
   EXPECT_EQ(Query("ANALYZE TABLE child"), "shop.child,analyze,status,OK");
 }
 
@@ -150,7 +216,6 @@ TEST_F(LookupIndexTest, OnlyASelectiveLookupIsLockedBeyondTheRangesOfItsScan) {
   Execute("CREATE INDEX amount ON child (amount)");
   const auto other = Connect(0);
   EXPECT_EQ(other->Query("SET innodb_lock_wait_timeout = 1"), "OK");
-  Execute("SET GLOBAL auto_global_indexes = ON");
   for (const bool is_analyzed : {false, true}) {
     for (const char* condition : {"parent_id = 1 AND amount = {}", "amount = {} LIMIT 2"}) {
       const auto make_query = [&](int amount) {
@@ -171,7 +236,6 @@ TEST_F(LookupIndexTest, OnlyASelectiveLookupIsLockedBeyondTheRangesOfItsScan) {
 }
 
 TEST_F(LookupIndexTest, TheSuggestedDdlEndsAFanOut) {
-  Execute("SET GLOBAL auto_global_indexes = ON");
   Execute(
       "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, tenant INT, KEY (a), LOCAL KEY (tenant))");
   Execute(
@@ -197,6 +261,7 @@ TEST_F(LookupIndexTest, TheSuggestedDdlEndsAFanOut) {
 }
 
 TEST_F(ForcedRecoveryTest, TheRepairCorrectsALookupIndex) {
+  Execute("SET GLOBAL auto_global_indexes = ON");
   Execute("CREATE TABLE parent (id INT PRIMARY KEY) SELECT n AS id FROM numbers");
   Execute("CREATE TABLE child (id INT PRIMARY KEY, parent_id INT REFERENCES parent (id))");
   Execute("INSERT INTO child SELECT n, IF(n % 3 = 0, NULL, n) FROM numbers");
@@ -211,6 +276,23 @@ TEST_F(ForcedRecoveryTest, TheRepairCorrectsALookupIndex) {
   // An entry without a row would restrict its parent.
   Execute("DELETE FROM child");
   EXPECT_EQ(Query("DELETE FROM parent"), "OK 100");
+}
+
+using LookupIndexUpgradeTest = ClusterFixture;
+
+TEST_F(LookupIndexUpgradeTest, FinalizationDropsTheLookupIndexesOfForeignKeys) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  // Release 0.4.0 creates this table also while the variable is off.
+  Execute("SET GLOBAL auto_global_indexes = ON");
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, parent_id INT REFERENCES t (id))");
+  Execute("SET GLOBAL auto_global_indexes = DEFAULT");
+  Execute("ALTER TABLE t ADD note TEXT");
+  cluster_->RunFor(5s);
+  const std::string explain = "EXPLAIN SELECT * FROM t WHERE parent_id = 1";
+  EXPECT_THAT(Query(explain), testing::HasSubstr("lookup("));
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(5s);
+  EXPECT_THAT(Query(explain), testing::HasSubstr("partitions=all"));
 }
 
 TEST_F(LookupIndexTest, AGlobalIndexServesAKeyToAParentThatIsNotSharded) {

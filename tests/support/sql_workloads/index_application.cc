@@ -22,7 +22,7 @@ class IndexApplication final : public Application {
     global_keyword_ = "GLOBAL";
     if (DrawNumber(2) == 0) {
       // The foreign key gives the index a lookup index.
-      return {"CREATE TABLE categories (id INT PRIMARY KEY)",
+      return {"SET GLOBAL auto_global_indexes = ON", "CREATE TABLE categories (id INT PRIMARY KEY)",
               "INSERT INTO categories VALUES (0), (1), (2), (3), (4), (5), (6), (7)",
               fmt::format("CREATE TABLE items ({}, KEY vendor (vendor), FOREIGN KEY (category) "
                           "REFERENCES categories (id)) {}",

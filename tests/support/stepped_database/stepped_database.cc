@@ -182,7 +182,8 @@ void SteppedDatabase::Apply(const catalog::CatalogEditor& editor) {
   const StatusOr<catalog::CatalogPointer> decoded =
       catalog::Catalog::Decode(state_, catalog().get());
   CheckOk(decoded.status());
-  snapshot_ = {*decoded, *ddl::DecodeJobs(state_)};
+  snapshot_.catalog = *decoded;
+  snapshot_.jobs = *ddl::DecodeJobs(state_);
   is_fenced_ = false;
   cursor_.Clear();
   cursor_.set_end_partition(data_.client().GetPartitionCount());

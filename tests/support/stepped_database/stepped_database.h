@@ -39,6 +39,7 @@ class SteppedDatabase {
   // These apply to later statements and schema changes.
   void SetTimeZone(std::string_view name) { session_.time_zone = *TimeZone::Find(name); }
   void SetStrictMode(bool is_strict) { session_.plan_settings.is_strict = is_strict; }
+  void EnableAutoGlobalIndexes() { snapshot_.has_auto_global_indexes = true; }
 
   // Publishes the first step of a schema change.
   Status StartJob(std::string_view text);

@@ -135,6 +135,7 @@ TEST(UnfinishedChangeTest, RefusesWithARetryableErrorWhatTheNewDefinitionAllows)
                           "DELETE FROM parent"}}) {
     SCOPED_TRACE(test.write);
     SteppedDatabase database(2);
+    database.EnableAutoGlobalIndexes();
     for (const char* text : {"CREATE TABLE parent (id INT PRIMARY KEY)",
                              "CREATE TABLE t (id INT PRIMARY KEY, a INT, KEY (a))",
                              "INSERT INTO parent VALUES (1)", "INSERT INTO t VALUES (1, 1)"}) {

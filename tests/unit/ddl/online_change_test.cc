@@ -41,6 +41,7 @@ struct Change {
 class Scenario {
  public:
   Scenario(const Change& change, uint64_t seed) : change_(change), random_(seed) {
+    database_.EnableAutoGlobalIndexes();
     Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
     Execute(
         "INSERT INTO parent SELECT * FROM (WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + "
