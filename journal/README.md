@@ -125,24 +125,20 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
-- [Deleting a child row needs its parent's partition (open)](bugs/open/child-delete-needs-parent-partition.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
 - [Table definitions and the variables of loads use the default collation (open)](bugs/open/definitions-and-loads-use-default-collation.md)
 - [A dump can have constraints that MySQL refuses (open)](bugs/open/dump-has-constraints-that-mysql-refuses.md)
 - [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
-- [ADD FULLTEXT delays the writers of its table (open)](bugs/open/fulltext-build-blocks-writers.md)
 - [A full-text search takes a dotted capital I as an accented letter (open)](bugs/open/fulltext-word-with-dotted-i.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Large commits on a nearly full disk stop a leaf (open)](bugs/open/large-commits-fill-disk.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
-- [A lost pair's job locks rows on healthy pairs (open)](bugs/open/lost-pair-locks-rows-through-job.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [Release 0.4.0 cannot alter a table with an index that only 0.4.1 accepts (open)](bugs/open/old-release-cannot-alter-table-with-new-index.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
-- [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
 - [MySQL computes STORED columns again when it copies a table (open)](bugs/open/rebuild-recomputes-stored-columns.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
@@ -151,7 +147,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
-- [A failover ends the snapshots that began during a large commit (open)](bugs/open/snapshot-lost-after-large-commit.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [The binary log ignores sql_log_bin (open)](bugs/open/sql-log-bin-has-no-effect.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
@@ -398,6 +393,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A table name forged a log line](bugs/fixed/operations/name-forged-log-line.md)
 - [The package had the previous version and lacked the alert rules](bugs/fixed/operations/package-contents.md)
 - [PROMOTE STANDBY dropped all writes since the source's FINALIZE UPGRADE](bugs/fixed/operations/promotion-drops-writes-of-later-version.md)
+- [Readiness ignored a leaf that was declared down](bugs/fixed/operations/readiness-ignores-down-leaf.md)
 - [A refused upgrade kept the former release from starting](bugs/fixed/operations/refused-catalog-marks-directory.md)
 - [REMOVE AGGREGATOR failed directly after the exit of that aggregator](bugs/fixed/operations/remove-aggregator-after-stop.md)
 - [RESTORE got error 1197 on an idle cluster](bugs/fixed/operations/restore-exceeds-budget.md)
@@ -558,6 +554,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A cancelled load left an aggregator with a stale materialized view](bugs/fixed/schema/cancelled-load-stale-view.md)
 - [A cascade skipped the hidden columns of a schema change](bugs/fixed/schema/cascade-during-conversion.md)
 - [Schema changes ignored LOCK TABLES on the tables that they do not name](bugs/fixed/schema/change-ignores-table-lock.md)
+- [Deleting a child row needed its parent's partition](bugs/fixed/schema/child-delete-needs-parent-partition.md)
 - [A transaction waited for itself at a cutover](bugs/fixed/schema/cutover-waits-for-own-transaction.md)
 - [A transaction stored two defaults of one column](bugs/fixed/schema/default-changes-in-transaction.md)
 - [A dump included the table that CREATE TABLE ... SELECT fills](bugs/fixed/schema/dump-includes-unfinished-table.md)
@@ -568,6 +565,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)
 - [A cascade that always timed out stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-slow-cascade.md)
 - [Row expiration trusted the wall clock of one leaf](bugs/fixed/schema/expiration-trusts-one-clock.md)
+- [ADD FULLTEXT delayed the writers of its table](bugs/fixed/schema/fulltext-build-blocks-writers.md)
 - [A GLOBAL index prevented a foreign key to a reference or unsharded table](bugs/fixed/schema/global-index-refuses-foreign-key.md)
 - [IGNORE skipped rows for a schema job's temporary constraints](bugs/fixed/schema/ignore-temporary-checks.md)
 - [A busy or very large row kept a schema job from ending](bugs/fixed/schema/job-batch-timeouts.md)
@@ -580,6 +578,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Two transactions locked one row if the master died in a key change](bugs/fixed/schema/key-change-double-lock.md)
 - [A key change gave a false error 1062 while a leaf was down](bugs/fixed/schema/key-change-false-duplicate.md)
 - [A key change lost the index entries of a row whose old key was updated](bugs/fixed/schema/key-change-misses-moved-row.md)
+- [A lost pair's job locked rows on healthy pairs](bugs/fixed/schema/lost-pair-locks-rows-through-job.md)
 - [A failover during TRUNCATE stalled the whole table](bugs/fixed/schema/lost-share-stalls-cutover.md)
 - [A table refused all statements if the master died in its schema change](bugs/fixed/schema/master-dies-in-schema-change.md)
 - [A restored view outlived a REVOKE in another database](bugs/fixed/schema/moved-restored-view-outlived-revoke.md)
@@ -784,6 +783,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: transactions
 
+- [A locking SELECT that assigned a variable deadlocked](bugs/fixed/transactions/assigning-statement-deadlocks.md)
 - [The subquery of SET took no lock](bugs/fixed/transactions/assignment-subquery-takes-no-lock.md)
 - [After `COMMIT AND CHAIN`, a summary locked no source row](bugs/fixed/transactions/chained-summary-locks.md)
 - [A subquery that claims a row ran twice](bugs/fixed/transactions/claim-subquery-runs-twice.md)
@@ -837,6 +837,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SKIP LOCKED lost rows of a hash join](bugs/fixed/transactions/skip-locked-loses-rows.md)
 - [Concurrent SKIP LOCKED consumers read the whole queue](bugs/fixed/transactions/skip-locked-reads-backlog.md)
 - [A clock snapshot showed wrong counters after a leaf's restart](bugs/fixed/transactions/snapshot-counts-replayed-increment-twice.md)
+- [A failover ended the snapshots that began during a large commit](bugs/fixed/transactions/snapshot-lost-after-large-commit.md)
 - [Snapshots got error 1213 when other tables were truncated](bugs/fixed/transactions/snapshot-lost-during-truncate.md)
 - [A snapshot chose a reference table's copy on a failed leaf](bugs/fixed/transactions/snapshot-of-lost-reference-copy.md)
 - [A snapshot read a recreated table as empty](bugs/fixed/transactions/snapshot-of-recreated-table.md)
