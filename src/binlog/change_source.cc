@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/node_memory.h"
 #include "binlog/leaf_client.h"
+#include "binlog/record_shortener.h"
 #include "execution/write/increment_update.h"
 #include "transaction/timed_wait.h"
 
@@ -52,12 +53,14 @@ std::vector<rpc::Endpoint> ListCandidates(const topology::ClusterMap& map, Parti
 class ChangeSource {
  public:
   ChangeSource(const ReaderContext& context, const Stream& stream, Timestamp start_timestamp,
-               Timestamp end_timestamp)
+               Timestamp end_timestamp, LargeValueStore* large_values)
       : context_(context),
         stream_(stream),
         start_timestamp_(start_timestamp),
         end_timestamp_(end_timestamp),
-        merger_(stream.partitions(), start_timestamp, execution::GetRowFieldCodec(), &spiller_) {}
+        merger_(stream.partitions(), start_timestamp, execution::GetRowFieldCodec(), &spiller_) {
+    if (large_values != nullptr) shortener_.emplace(large_values);
+  }
 
   transaction::ChangeMerger& merger() { return merger_; }
 
@@ -168,6 +171,7 @@ class ChangeSource {
       DescribeCursor(cursor, request);
     }
     request.set_cursor_id(cursor.id);
+    request.set_needed_timestamp(closed_timestamp);
     cursor.call =
         std::make_unique<LeafClient::Call>(&context_.leaves, endpoint, std::move(request), &event_);
     cursor.deadline = context_.GetTime() + kRequestTimeout;
@@ -175,12 +179,14 @@ class ChangeSource {
 
   void DescribeCursor(const LeafCursor& cursor, ChangeLogRequest& request) const {
     request.set_start_timestamp(start_timestamp_);
+    request.set_accepts_image_pieces(shortener_.has_value());
     request.set_seek_timestamp(transaction::kMaxTimestamp);
     for (const PartitionId id : cursor.partitions) {
       const PartitionState& partition = partitions_.at(id);
       ChangeLogRequest::Partition& entry = *request.add_partitions();
       entry.set_id(id);
       entry.set_next_lsn(partition.next_lsn);
+      if (shortener_) shortener_->DescribeProgress(entry);
       entry.set_min_epoch(map_->GetPartition(id).loss_epoch());
       const Timestamp timestamp = merger_.GetClosedTimestamp(id);
       Timestamp margin = timestamp == start_timestamp_ ? kFirstSeekMargin : kSeekMargin;
@@ -220,8 +226,14 @@ class ChangeSource {
   Status AddPage(const ChangeLogReply::Partition& page) {
     PartitionState& partition = partitions_[page.id()];
     if (page.next_lsn() > partition.next_lsn) partition = {page.next_lsn(), partition.endpoint};
+    if (shortener_ && !page.image_piece().empty()) return shortener_->AddImagePiece(page);
+    std::string storage;
     for (ByteReader records(page.records()); !records.empty();) {
-      TL_RETURN_IF_ERROR(merger_.AddRecord(page.id(), records.ReadString()));
+      std::string_view payload = records.ReadString();
+      if (shortener_) {
+        TL_ASSIGN_OR_RETURN(payload, shortener_->ShortenRecord(page, payload, &storage));
+      }
+      TL_RETURN_IF_ERROR(merger_.AddRecord(page.id(), payload));
     }
     return OkStatus();
   }
@@ -232,6 +244,7 @@ class ChangeSource {
   const Timestamp end_timestamp_;
   spill::ChunkSpiller spiller_ = context_.CreateSpiller();
   transaction::ChangeMerger merger_;
+  std::optional<RecordShortener> shortener_;
   MemoryReservation memory_;
   topology::ClusterMapPointer map_;
   MonotonicTime next_poll_time_ = MonotonicTime::min();
@@ -245,8 +258,9 @@ class ChangeSource {
 Status ReadCommits(const ReaderContext& context, const Stream& stream, Timestamp start_timestamp,
                    Timestamp end_timestamp,
                    absl::FunctionRef<Status(const transaction::MergedChange&)> visit,
-                   absl::FunctionRef<Status(Timestamp)> report_progress) {
-  ChangeSource source(context, stream, start_timestamp, end_timestamp);
+                   absl::FunctionRef<Status(Timestamp)> report_progress,
+                   LargeValueStore* large_values) {
+  ChangeSource source(context, stream, start_timestamp, end_timestamp, large_values);
   while (true) {
     TL_RETURN_IF_ERROR(context.check_interrupt());
     TL_RETURN_IF_ERROR(source.Poll());

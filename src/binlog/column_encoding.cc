@@ -35,11 +35,6 @@ size_t GetIntegerSize(const DataType& type) {
   }
 }
 
-size_t GetLengthFieldSize(const DataType& type) {
-  if (type.id == TypeId::kText) return (std::bit_width(type.length) + 7) / 8;
-  return GetMaxStringSize(type) <= UINT8_MAX ? 1 : 2;
-}
-
 void WriteText(std::string_view text, const DataType& type, ByteWriter& writer) {
   std::string latin1_text;
   if (IsLatin1(type.collation)) text = latin1_text = EncodeLatin1(text);
@@ -77,6 +72,11 @@ void WriteTemporal(const Value& value, const DataType& type, ByteWriter& writer)
 }
 
 }  // namespace
+
+size_t GetLengthFieldSize(const DataType& type) {
+  if (type.id == TypeId::kText) return (std::bit_width(type.length) + 7) / 8;
+  return GetMaxStringSize(type) <= UINT8_MAX ? 1 : 2;
+}
 
 int64_t PackDateTime(const DateTime& time) {
   const int64_t date = (time.year * 13 + time.month) << 5 | time.day;

@@ -41,6 +41,9 @@ void WritePackedDecimal(const Decimal& number, int precision, int scale, ByteWri
 int64_t PackDateTime(const DateTime& time);
 int64_t PackTime(int64_t microseconds);
 
+// Returns the bytes that precede a text of `type` in a row image.
+size_t GetLengthFieldSize(const DataType& type);
+
 }  // namespace twinleaf::binlog
 
 #endif  // TWINLEAF_BINLOG_COLUMN_ENCODING_H_

@@ -41,12 +41,9 @@ size_t GetPackedIntegerSize(uint64_t value) {
   return value <= 0xffff ? 3 : value <= 0xffffff ? 4 : 9;
 }
 
-}  // namespace
-
-void WriteEvent(const EventHeader& header, const Event& event, ByteWriter& writer) {
+void WriteHeader(const EventHeader& header, const Event& event, ByteWriter& writer) {
   constexpr uint16_t kSuppressUseFlag = 0x8;
   constexpr uint16_t kArtificialFlag = 0x20;
-  const size_t start = writer.output()->size();
   writer.WriteFixed<uint32_t>(header.time.time_since_epoch() / std::chrono::seconds(1));
   writer.WriteFixed(event.type);
   writer.WriteFixed(header.server_id);
@@ -54,9 +51,40 @@ void WriteEvent(const EventHeader& header, const Event& event, ByteWriter& write
   writer.WriteFixed<uint32_t>(header.end_offset);
   writer.WriteFixed<uint16_t>((header.is_artificial ? kArtificialFlag : 0) |
                               (event.suppresses_use ? kSuppressUseFlag : 0));
+}
+
+}  // namespace
+
+void WriteEvent(const EventHeader& header, const Event& event, ByteWriter& writer) {
+  const size_t start = writer.output()->size();
+  WriteHeader(header, event, writer);
   writer.WriteRaw(event.body);
   if (!header.has_checksum) return;
   writer.WriteFixed(ComputeCrc32(std::string_view(*writer.output()).substr(start)));
+}
+
+Status VisitEventBytes(const EventHeader& header, const Event& event,
+                       spill::SpilledBytes::PieceVisitor visit) {
+  uint32_t checksum = 0;
+  const auto add_piece = [&](std::string_view piece) {
+    checksum = crc32_z(checksum, reinterpret_cast<const Bytef*>(piece.data()), piece.size());
+    return visit(piece);
+  };
+  std::string bytes;
+  ByteWriter writer(&bytes);
+  WriteHeader(header, event, writer);
+  TL_RETURN_IF_ERROR(add_piece(bytes));
+  const std::string_view body = event.body;
+  size_t start = 0;
+  for (const auto& [offset, part] : event.spilled_parts) {
+    TL_RETURN_IF_ERROR(add_piece(body.substr(start, offset - start)));
+    TL_RETURN_IF_ERROR(part.VisitPieces(add_piece));
+    start = offset;
+  }
+  TL_RETURN_IF_ERROR(add_piece(body.substr(start)));
+  bytes.clear();
+  writer.WriteFixed(checksum);
+  return visit(bytes);
 }
 
 uint32_t ComputeCrc32(std::string_view bytes) {

@@ -5,15 +5,18 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/status.h"
 #include "base/time.h"
 #include "mysql/constants.h"
+#include "spill/spilled_bytes.h"
 
 // The events of MySQL's binary log format, version 4, with CRC32 checksums.
 namespace twinleaf::binlog {
@@ -75,14 +78,30 @@ inline constexpr size_t kChecksumSize = 4;
 // The offset of a file's first event, which follows a magic number.
 inline constexpr uint64_t kFirstEventOffset = 4;
 
+struct SpilledRange {
+  Status VisitPieces(spill::SpilledBytes::PieceVisitor visit) const {
+    return spill::SpilledBytes::Reader(bytes.get()).VisitRange(offset, size, visit);
+  }
+
+  std::shared_ptr<const spill::SpilledBytes> bytes;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
 struct Event {
-  size_t GetSize() const { return kEventHeaderSize + body.size() + kChecksumSize; }
+  size_t GetSize() const {
+    size_t size = kEventHeaderSize + body.size() + kChecksumSize;
+    for (const auto& [offset, part] : spilled_parts) size += part.size;
+    return size;
+  }
 
   EventType type{};
   std::string body;
   std::optional<WallTime> time;  // Replaces the commit time in the header.
   // The statement creates, alters or drops its database, so no USE may precede it.
   bool suppresses_use = false;
+  // Each belongs before this offset of `body`. In order.
+  std::vector<std::pair<size_t, SpilledRange>> spilled_parts;
 };
 
 struct EventHeader {
@@ -93,7 +112,11 @@ struct EventHeader {
   bool has_checksum = true;
 };
 
+// `event` has no spilled parts.
 void WriteEvent(const EventHeader& header, const Event& event, ByteWriter& writer);
+// Passes the same bytes of any event with a checksum to `visit`. It needs a fiber.
+Status VisitEventBytes(const EventHeader& header, const Event& event,
+                       spill::SpilledBytes::PieceVisitor visit);
 
 uint32_t ComputeCrc32(std::string_view bytes);
 

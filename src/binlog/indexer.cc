@@ -20,6 +20,25 @@ using namespace std::chrono_literals;
 constexpr Timestamp kMaxEmptyFileAge = 10s / 1us;
 constexpr Duration kMaxPurgePeriod = 1min;
 
+constexpr Duration kReportPeriod = 1s;
+
+// Tells all leaf threads that they need not retain their logs before `timestamp` for the indexer of
+// `stream`. The next report makes up for a lost one.
+void ReportProgress(const ddl::Resources& resources, const Stream& stream, Timestamp timestamp) {
+  topology::ChangeLogRequest request;
+  topology::ChangeLogRequest::IndexProgress& progress = *request.mutable_index_progress();
+  progress.set_log_id(stream.state().id());
+  progress.set_stream_index(stream.index());
+  progress.set_timestamp(timestamp);
+  const topology::ClusterMapPointer map = resources.control_client->GetMap();
+  if (map->state().cluster_version() < cluster_version::kSafetyFixes) return;
+  for (const topology::Node& node : map->state().nodes()) {
+    if (node.role() != topology::Node::LEAF || node.is_down()) continue;
+    for (ShardIndex shard = 0; shard < static_cast<ShardIndex>(node.shard_count()); ++shard)
+      resources.transport->SendProtobuf({node.id(), shard}, rpc::Service::kChangeLog, request);
+  }
+}
+
 class IndexWriter final : public FileVisitor {
  public:
   IndexWriter(const ReaderContext& context, const Stream& stream,
@@ -28,7 +47,9 @@ class IndexWriter final : public FileVisitor {
 
   Status VisitFile(const FileStart& file) override {
     file_ = file;
-    return StoreFile(context_, stream_, file_);
+    TL_RETURN_IF_ERROR(StoreFile(context_, stream_, file_));
+    ReportProgressIfDue();
+    return OkStatus();
   }
 
   Status VisitProgress(const ResumePoint& point, const FilePosition& position) override {
@@ -41,6 +62,7 @@ class IndexWriter final : public FileVisitor {
       file_.resume_point = point;
       TL_RETURN_IF_ERROR(StoreFile(context_, stream_, file_));
     }
+    ReportProgressIfDue();
     const MonotonicTime now = context_.GetTime();
     const Duration period = callbacks_.get_retention_period();
     if (now - last_purge_time_ < std::min(period, kMaxPurgePeriod)) return OkStatus();
@@ -58,11 +80,18 @@ class IndexWriter final : public FileVisitor {
   }
 
  private:
+  void ReportProgressIfDue() {
+    if (context_.GetTime() < next_report_time_) return;
+    next_report_time_ = context_.GetTime() + kReportPeriod;
+    ReportProgress(context_.resources, stream_, file_.resume_point.timestamp);
+  }
+
   const ReaderContext& context_;
   const Stream& stream_;
   const Indexer::Callbacks& callbacks_;
   FileStart file_;
   uint64_t last_gtid_number_ = 0;
+  MonotonicTime next_report_time_ = MonotonicTime::min();
   MonotonicTime last_purge_time_ = context_.GetTime();
 };
 
@@ -109,6 +138,8 @@ void Indexer::IndexStreamWithRetries(uint32_t stream_index) {
     if (!assigned_indexes_.contains(stream_index)) return;
     spdlog::warn("stream {} of the binary log is not indexed: {}", stream_index,
                  GetMessage(status));
+    if (HasErrorCode(status, errors::kBinaryLogUnreadable))
+      ReportProgress(resources_, *stream, transaction::kMaxTimestamp);
     unreadable_log_id = stream->state().id();
     retry_time =
         clock.GetMonotonicTime() + (HasErrorCode(status, errors::kBinaryLogUnreadable) ? 60s : 5s);

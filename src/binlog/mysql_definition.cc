@@ -44,6 +44,53 @@ uint64_t GetRowSize(const Table& table) {
   return size + (nullable_count + 7) / 8;
 }
 
+// InnoDB keeps at least this much of a longer value of variable size in the record.
+constexpr uint64_t kMaxLocalSize = 40;
+
+bool IsFixedString(const DataType& type) {
+  return type.id == TypeId::kChar && GetMaxByteCount(type) == type.length;
+}
+
+// Returns the size that InnoDB derives for a record of the DYNAMIC row format, or slightly less.
+uint64_t GetRecordSize(const Table& table) {
+  constexpr uint64_t kHeaderSize = 18;
+  constexpr uint64_t kRowIdSize = 6;
+  uint64_t size = kHeaderSize + (table.HasHiddenKey() ? kRowIdSize : 0);
+  uint64_t nullable_count = 0;
+  for (const Column& column : table.columns) {
+    if (column.is_hidden || column.IsVirtual()) continue;
+    const DataType& type = column.type;
+    nullable_count += type.nullable ? 1 : 0;
+    if (type.id == TypeId::kText || type.id == TypeId::kJson) {
+      size += kMaxLocalSize + 1;
+    } else if (type.IsString() && !type.HasMembers() && !IsFixedString(type)) {
+      size += std::min(GetMaxByteCount(type), kMaxLocalSize) + 1;
+    } else {
+      size += GetColumnSize(type);
+    }
+  }
+  return size + (nullable_count + 7) / 8;
+}
+
+// The first columns change first, so that an added column usually keeps its type.
+void ShortenRecord(Table& table) {
+  constexpr uint64_t kMaxRecordSize = 8125;
+  // InnoDB never moves a shorter VARCHAR out of the record.
+  constexpr uint32_t kMinExternalLength = 256;
+  uint64_t size = GetRecordSize(table);
+  for (Column& column : table.columns) {
+    DataType& type = column.type;
+    if (size <= kMaxRecordSize) return;
+    if (column.is_hidden || column.IsGenerated() || !IsFixedString(type) ||
+        type.length <= kMaxLocalSize + 1) {
+      continue;
+    }
+    size -= type.length - (kMaxLocalSize + 1);
+    type.id = TypeId::kVarchar;
+    type.length = kMinExternalLength;
+  }
+}
+
 bool IsIndexedWithoutPrefix(const Table& table, uint32_t position) {
   return std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
     return !index.is_hidden && !index.is_fulltext &&
@@ -67,6 +114,7 @@ void VisitConstraints(auto& table, auto visit) {
 
 void ShortenRow(Table& table) {
   constexpr uint64_t kMaxRowSize = 65535;
+  ShortenRecord(table);
   while (GetRowSize(table) > kMaxRowSize) {
     DataType* longest = nullptr;
     for (uint32_t i = 0; i < table.columns.size(); ++i) {

@@ -14,7 +14,8 @@
 namespace twinleaf::binlog {
 
 // Gives the longest VARCHAR and VARBINARY columns without an index a TEXT or BLOB type, until a row
-// of `table` fits in 65,535 bytes.
+// of `table` fits in 65,535 bytes. Before that, CHAR and BINARY columns get a variable length until
+// the row fits in a record of InnoDB.
 void ShortenRow(catalog::Table& table);
 
 // Returns the position of the AUTO_INCREMENT column of `table` if that column begins no index.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "binlog/column_encoding.h"
+#include "binlog/large_values.h"
 #include "binlog/mysql_definition.h"
 #include "types/latin1.h"
 
@@ -118,8 +119,10 @@ void TableEncoder::WriteOptionalMetadata(ByteWriter& writer) const {
   }
 }
 
-Status TableEncoder::EncodeRow(std::string_view stored_row, Row* row, std::string* image) const {
+Status TableEncoder::EncodeRow(std::string_view stored_row, LargeValueStore* large_values, Row* row,
+                               std::string* image) const {
   TL_RETURN_IF_ERROR(codec_.DecodeValue(stored_row, row));
+  if (large_values != nullptr) TL_RETURN_IF_ERROR(large_values->ShortenValues(*row));
   image->clear();
   if (required_position_ && (*row)[*required_position_].is_null()) return OkStatus();
   image->assign((visible_positions_.size() + 7) / 8, '\0');
@@ -128,6 +131,9 @@ Status TableEncoder::EncodeRow(std::string_view stored_row, Row* row, std::strin
     const uint32_t position = visible_positions_[i];
     if ((*row)[position].is_null()) {
       SetBit(i, *image);
+    } else if (large_values != nullptr && large_values->IsPlaceholder((*row)[position])) {
+      TL_RETURN_IF_ERROR(
+          large_values->WriteColumnValue((*row)[position], logged_types_[position], writer));
     } else {
       WriteColumnValue((*row)[position], logged_types_[position], writer);
     }
@@ -174,11 +180,11 @@ Status RowEventBuilder::AddChange(const TableEncoder& table,
   encoder = &table;
   old_image.clear();
   new_image.clear();
-  if (old_row) TL_RETURN_IF_ERROR(table.EncodeRow(*old_row, &old_row_, &old_image));
-  if (new_row) TL_RETURN_IF_ERROR(table.EncodeRow(*new_row, &new_row_, &new_image));
+  if (old_row) TL_RETURN_IF_ERROR(table.EncodeRow(*old_row, large_values_, &old_row_, &old_image));
+  if (new_row) TL_RETURN_IF_ERROR(table.EncodeRow(*new_row, large_values_, &new_row_, &new_image));
   if (old_image == new_image) return OkStatus();
-  size_ += old_image.size() + new_image.size();
-  ChooseOffsets();
+  size_ += GetExpandedSize(old_image) + GetExpandedSize(new_image);
+  TL_RETURN_IF_ERROR(ChooseOffsets());
   if (old_image.empty()) {
     AddImages(Phase::kInsert, table, new_offset, new_image);
   } else if (new_image.empty()) {
@@ -193,31 +199,43 @@ Status RowEventBuilder::AddChange(const TableEncoder& table,
   return SpillIfLarge();
 }
 
-void RowEventBuilder::ChooseOffsets() {
+uint64_t RowEventBuilder::GetExpandedSize(std::string_view images) const {
+  return large_values_ == nullptr ? images.size() : large_values_->GetExpandedSize(images);
+}
+
+Status RowEventBuilder::ChooseOffsets() {
   change_.old_offset = change_.new_offset = std::nullopt;
   const TimeZoneFinder& finder = change_.table->time_zone_finder();
-  if (!finder.HasDependentColumn()) return;
+  if (!finder.HasDependentColumn()) return OkStatus();
   const bool has_new_row = !change_.new_image.empty();
   const bool needs_old_row =
       !change_.old_image.empty() && change_.table->IsIdentifiedByGeneratedValue();
-  if (!has_new_row && !needs_old_row) return;
+  if (!has_new_row && !needs_old_row) return OkStatus();
+  MemoryReservation memory;
+  Row old_row = needs_old_row ? old_row_ : Row();
+  Row new_row = has_new_row ? new_row_ : Row();
+  if (large_values_ != nullptr) {
+    for (Row* row : {&old_row, &new_row})
+      TL_RETURN_IF_ERROR(large_values_->RestoreValues(*row, memory));
+  }
   const auto find_zone = [&](RowView row) {
     std::optional<TimeZoneCode> code = finder.FindOffset({row}, last_offset_);
     if (!code && change_.table->can_change_time_zone()) code = finder.FindNamedZone(row);
     return code.value_or(last_offset_);
   };
-  last_offset_ = find_zone(has_new_row ? new_row_ : old_row_);
+  last_offset_ = find_zone(has_new_row ? new_row : old_row);
   TimeZoneCode old_offset = last_offset_;
   if (has_new_row && needs_old_row) {
-    if (const auto common_offset = finder.FindOffset({old_row_, new_row_}, last_offset_)) {
+    if (const auto common_offset = finder.FindOffset({old_row, new_row}, last_offset_)) {
       old_offset = last_offset_ = *common_offset;
     } else {
-      old_offset = find_zone(old_row_);
+      old_offset = find_zone(old_row);
     }
   }
-  if (!change_.table->can_change_time_zone()) return;
+  if (!change_.table->can_change_time_zone()) return OkStatus();
   change_.old_offset = old_offset;
   change_.new_offset = last_offset_;
+  return OkStatus();
 }
 
 Status RowEventBuilder::SpillIfLarge() {
@@ -231,17 +249,20 @@ void RowEventBuilder::AddImages(Phase phase, const TableEncoder& table, GroupOff
                                 std::string_view images) {
   constexpr EventType kTypesByPhase[] = {EventType::kDeleteRows, EventType::kUpdateRows,
                                          EventType::kWriteRows};
+  const uint64_t image_size = GetExpandedSize(images);
   RowGroup& group = groups_[{phase, table.table().id, offset}];
   if (group.table == nullptr) {
     group.table = &table;
     group.type = kTypesByPhase[static_cast<size_t>(phase)];
     event_size_ += table.table_map_event().GetSize();
-  } else if (group.last_images.size() + images.size() > kMaxEventImageSize) {
+  } else if (group.last_image_size + image_size > kMaxEventImageSize) {
     ByteWriter(&group.earlier_images.last_chunk()).WriteString(group.last_images);
     group.last_images.clear();
+    group.last_image_size = 0;
   }
   if (group.last_images.empty()) event_size_ += table.GetEmptyEventSize(group.type);
-  event_size_ += images.size();
+  event_size_ += image_size;
+  group.last_image_size += image_size;
   group.last_images.append(images);
 }
 
@@ -259,17 +280,22 @@ void RowEventBuilder::AddKeyUpdate() {
   AddDeletionAndInsertion(change_);
 }
 
-Status RowEventBuilder::RowGroup::VisitEvents(EventVisitor visit) const {
+Status RowEventBuilder::RowGroup::VisitEvents(const LargeValueStore* large_values,
+                                              EventVisitor visit) const {
+  const auto visit_rows = [&](std::string_view images, bool ends_statement) {
+    Event event = table->MakeRowsEvent(type, images, ends_statement);
+    return large_values == nullptr ? visit(event)
+                                   : visit(large_values->ExpandEvent(std::move(event)));
+  };
   TL_RETURN_IF_ERROR(visit(table->table_map_event()));
   std::string storage;
   for (size_t i = 0; i < earlier_images.GetChunkCount(); ++i) {
     TL_ASSIGN_OR_RETURN(const std::string_view chunk, earlier_images.ReadChunk(i, &storage));
     for (ByteReader reader(chunk); !reader.empty();) {
-      TL_RETURN_IF_ERROR(
-          visit(table->MakeRowsEvent(type, reader.ReadString(), /*ends_statement=*/false)));
+      TL_RETURN_IF_ERROR(visit_rows(reader.ReadString(), /*ends_statement=*/false));
     }
   }
-  return visit(table->MakeRowsEvent(type, last_images, /*ends_statement=*/true));
+  return visit_rows(last_images, /*ends_statement=*/true);
 }
 
 Status RowEventBuilder::TakeEvents(uint64_t transaction_id,
@@ -309,7 +335,7 @@ Status RowEventBuilder::TakeEvents(uint64_t transaction_id,
       if (const auto entry = time_zone_events.find(&group); entry != time_zone_events.end()) {
         TL_RETURN_IF_ERROR(visit(entry->second));
       }
-      TL_RETURN_IF_ERROR(group.VisitEvents(visit));
+      TL_RETURN_IF_ERROR(group.VisitEvents(large_values_, visit));
     }
     return visit(commit_event);
   };

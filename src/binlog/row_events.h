@@ -20,6 +20,8 @@
 
 namespace twinleaf::binlog {
 
+class LargeValueStore;
+
 // Turns the stored rows of one version of a table into row images, without the hidden columns.
 class TableEncoder {
  public:
@@ -30,7 +32,9 @@ class TableEncoder {
                         ClusterVersion version = cluster_version::kSafetyFixes);
 
   // Decodes `stored_row` into `*row`, and replaces `*image`, which is empty for an absent row.
-  Status EncodeRow(std::string_view stored_row, Row* row, std::string* image) const;
+  // With `large_values`, both can have its placeholders.
+  Status EncodeRow(std::string_view stored_row, LargeValueStore* large_values, Row* row,
+                   std::string* image) const;
   // Returns whether the rows differ in a column of a unique index.
   bool ChangesUniqueKey(RowView old_row, RowView new_row) const;
   Event MakeRowsEvent(EventType type, std::string_view images, bool ends_statement) const;
@@ -68,8 +72,11 @@ class TableEncoder {
 // after the other without a transient duplicate key: deletions, updates, insertions.
 class RowEventBuilder {
  public:
-  // With a `spiller`, the images beyond its threshold are kept in files.
-  explicit RowEventBuilder(spill::ChunkSpiller* spiller = nullptr) : spiller_(spiller) {}
+  // With a `spiller`, the images beyond its threshold are kept in files. With `large_values`,
+  // rows can have its placeholders, which must stay valid until TakeEvents().
+  explicit RowEventBuilder(spill::ChunkSpiller* spiller = nullptr,
+                           LargeValueStore* large_values = nullptr)
+      : spiller_(spiller), large_values_(large_values) {}
 
   // An empty argument is an absent row. A change of only hidden columns is omitted. `table` must
   // stay valid until TakeEvents().
@@ -86,12 +93,13 @@ class RowEventBuilder {
  private:
   enum class Phase : uint8_t { kDelete, kUpdate, kInsert };
   struct RowGroup {
-    Status VisitEvents(EventVisitor visit) const;
+    Status VisitEvents(const LargeValueStore* large_values, EventVisitor visit) const;
 
     const TableEncoder* table = nullptr;
     EventType type{};
     spill::ChunkBuffer earlier_images;  // One string for each event but the last.
     std::string last_images;
+    uint64_t last_image_size = 0;  // With the real values.
   };
   // The time zone that the images of a group need. Empty if they take that of their transaction.
   using GroupOffset = std::optional<TimeZoneCode>;
@@ -103,7 +111,8 @@ class RowEventBuilder {
     GroupOffset new_offset;
   };
 
-  void ChooseOffsets();
+  uint64_t GetExpandedSize(std::string_view images) const;
+  Status ChooseOffsets();
   void AddImages(Phase phase, const TableEncoder& table, GroupOffset offset,
                  std::string_view images);
   void AddDeletionAndInsertion(const RowChange& change);
@@ -111,6 +120,7 @@ class RowEventBuilder {
   Status SpillIfLarge();
 
   spill::ChunkSpiller* const spiller_;
+  LargeValueStore* const large_values_;
   std::map<std::tuple<Phase, TableId, GroupOffset>, RowGroup> groups_;
   // The only update of a table that changes a unique key. Several can exchange their keys, so they
   // become deletions and insertions, and the entry is then empty.

@@ -119,6 +119,25 @@ bool NeedsAutoIncrementIndex(const Table& old_table, const Table& table) {
          old_position != FindSourceColumn(old_table, table, table.columns[*position]);
 }
 
+// A replica pads new or converted values only in a column of the real type. So this gives such
+// columns of the adapted `definition` that type, and returns the clauses that adapt them
+// afterwards.
+Clauses KeepPadding(const Table& old_table, const Table& table, Table& definition) {
+  Clauses clauses;
+  for (size_t i = 0; i < table.columns.size(); ++i) {
+    const DataType& type = table.columns[i].type;
+    Column& column = definition.columns[i];
+    if (type.id != TypeId::kChar || column.type.id == TypeId::kChar) continue;
+    const std::optional<uint32_t> source = FindSourceColumn(old_table, table, column);
+    if (source && old_table.columns[*source].type.WithNullable(true) == type.WithNullable(true))
+      continue;
+    clauses.push_back("MODIFY COLUMN " +
+                      introspection::FormatColumn({}, column, {}, Syntax::kPortable));
+    column.type = type;
+  }
+  return clauses;
+}
+
 // Removes the constraints whose logged names are their own both before and after a RENAME TABLE,
 // which adapts those by itself.
 template <typename Constraint>
@@ -370,9 +389,11 @@ class StatementCollector {
       RemoveAdaptedConstraints(old_definition.foreign_keys, definition.foreign_keys);
       RemoveAdaptedConstraints(old_definition.checks, definition.checks);
     }
-    const TableAlteration alteration(old_definition, definition,
-                                     ignores_constraints && !HasSessionSettings(), values.time_zone,
-                                     GetSyntax());
+    const Clauses padded_columns = KeepPadding(old_table, table, definition);
+    TableAlteration alteration(old_definition, definition,
+                               ignores_constraints && !HasSessionSettings(), values.time_zone,
+                               GetSyntax());
+    std::ranges::copy(padded_columns, std::back_inserter(alteration.last));
     const auto add = [&](const Table& target, const Clauses& clauses,
                          std::vector<SchemaStatement>& statements) {
       if (clauses.empty()) return;

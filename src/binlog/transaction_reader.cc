@@ -12,6 +12,7 @@
 #include "access/key_class.h"
 #include "base/errors.h"
 #include "binlog/change_source.h"
+#include "binlog/large_values.h"
 #include "binlog/row_events.h"
 #include "binlog/schema_history.h"
 #include "binlog/schema_statements.h"
@@ -148,9 +149,11 @@ class TransactionReader {
         context_, stream_, start.timestamp, end_timestamp,
         [this](const MergedChange& commit) { return AddCommit(commit); },
         [this](Timestamp timestamp) {
+          large_values_.ReleaseBefore(timestamp + 1);
           if (skipped_transaction_count_ > 0) return OkStatus();
           return visitor_.VisitProgress({timestamp, schema_.sequence_number()});
-        });
+        },
+        &large_values_);
   }
 
  private:
@@ -316,10 +319,11 @@ class TransactionReader {
           if (includes_commits && TouchesTables(commit, tables)) {
             TL_RETURN_IF_ERROR(EmitRows());
           }
+          if (rows_.size() == 0) large_values_.ReleaseBefore(commit.timestamp);
           TL_RETURN_IF_ERROR(VisitEntries(commit, add_entry));
           return rows_.size() < kMaxLoadTransactionSize ? OkStatus() : EmitRows();
         },
-        [](Timestamp) { return OkStatus(); }));
+        [](Timestamp) { return OkStatus(); }, &large_values_));
     return EmitRows();
   }
 
@@ -338,7 +342,8 @@ class TransactionReader {
   SchemaHistory schema_;
   TableSet tables_{schema_.GetClusterVersion()};
   spill::ChunkSpiller spiller_ = context_.CreateSpiller();
-  RowEventBuilder rows_{&spiller_};
+  LargeValueStore large_values_{context_};
+  RowEventBuilder rows_{&spiller_, &large_values_};
   Timestamp timestamp_ = 0;                 // Of the current commit.
   ResumePoint point_;                       // Before the next transaction of that commit.
   uint64_t skipped_transaction_count_ = 0;  // Those that remain to be skipped.

@@ -109,6 +109,9 @@ class ReplicatedLog {
     return nullptr;
   }
 
+  // See storage::LogWriter::HoldSegments().
+  virtual void HoldHistory(WallTime /*start_time*/) {}
+
   // Like CreateReader(), but `partitions` need no copy here: the reader also returns the retained
   // records of discarded copies.
   virtual std::shared_ptr<storage::CommittedLogReader> CreateHistoryReader(

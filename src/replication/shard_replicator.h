@@ -37,6 +37,7 @@ class ShardReplicator final : public ReplicatedLog {
   bool HasLease(PartitionId partition) override;
   LogPosition GetCommittedPosition(PartitionId partition) const override;
   void RunWhenWitnessed(PartitionId partition, Task task) override;
+  void HoldHistory(WallTime start_time) override { log_writer_->HoldSegments(start_time); }
   std::shared_ptr<storage::CommittedLogReader> CreateHistoryReader(
       std::span<const PartitionId> partitions, WallTime start_time) override;
   bool ExtendReader(storage::CommittedLogReader& reader,

@@ -122,6 +122,7 @@ class ChannelSink final : public binlog::EventSink {
   ChannelSink(SqlThread& thread, ClientChannel& channel) : thread_(thread), channel_(channel) {}
 
   Status SendEvent(const binlog::EventHeader& header, const binlog::Event& event) override {
+    if (!event.spilled_parts.empty()) return SendLargeEvent(header, event);
     {
       mysql::MessageWriter writer = channel_.BeginMessage();
       writer.WriteByte(0);
@@ -135,6 +136,35 @@ class ChannelSink final : public binlog::EventSink {
   }
 
  private:
+  Status SendLargeEvent(const binlog::EventHeader& header, const binlog::Event& event) {
+    uint64_t unsent_size = 1 + event.GetSize();
+    size_t packet_room = 0;
+    const auto start_packet = [&] {
+      packet_room = std::min<uint64_t>(unsent_size, mysql::kMaxPayloadSize);
+      std::string packet_header;
+      ByteWriter(&packet_header).WriteFixed<uint32_t>(packet_room | channel_.sequence() << 24);
+      channel_.SendPackets(packet_header, channel_.sequence() + 1);
+    };
+    const auto send_bytes = [&](std::string_view bytes) {
+      while (!bytes.empty()) {
+        if (packet_room == 0) start_packet();
+        const std::string_view part = bytes.substr(0, packet_room);
+        channel_.SendPackets(part, channel_.sequence());
+        packet_room -= part.size();
+        unsent_size -= part.size();
+        bytes.remove_prefix(part.size());
+      }
+      return channel_.IsOutputFull() ? channel_.WaitForOutputSpace() : OkStatus();
+    };
+    Status status = send_bytes(std::string(1, '\0'));
+    if (status.ok()) status = VisitEventBytes(header, event, send_bytes);
+    // A message ends with a packet that is not full.
+    if (status.ok() && (1 + event.GetSize()) % mysql::kMaxPayloadSize == 0) start_packet();
+    // The client would take an error for a part of the event.
+    if (!status.ok()) channel_.Close();
+    return status;
+  }
+
   SqlThread& thread_;
   ClientChannel& channel_;
 };

@@ -246,9 +246,10 @@ size_t LogWriter::CountReleasableSegments() const {
     size -= segments_[count++].file_size;
   }
   if (count == 0) return 0;
-  WallTime hold_time = WallTime::max();
+  WallTime hold_time = hold_time_;
   for (const auto& [start, end] : policy.indivisible_periods) {
-    if (end >= segments_[count - 1].end_time) hold_time = std::min(hold_time, start);
+    if (end >= std::min(hold_time_, segments_[count - 1].end_time))
+      hold_time = std::min(hold_time, start);
   }
   while (count > 0 && segments_[count - 1].end_time >= hold_time &&
          size + segments_[count - 1].file_size <= policy.max_extended_size) {

@@ -85,6 +85,9 @@ class LogWriter {
   // Replaces the policy, which at first retains nothing, and releases the segments that exceed it.
   // Call it periodically.
   void ApplyRetentionPolicy(RetentionPolicy policy);
+  // Keeps the segments since `start_time` too, up to the policy's `max_extended_size`. Replaces the
+  // previous call.
+  void HoldSegments(WallTime start_time) { hold_time_ = start_time; }
   // Returns the bytes of the segments that only the retention policy keeps.
   uint64_t GetRetainedSize() const { return SumSizesBefore(first_catch_up_segment_.number); }
 
@@ -150,6 +153,7 @@ class LogWriter {
   std::deque<SegmentInfo> segments_;  // The last one is the current segment.
   SegmentInfo first_catch_up_segment_;
   RetentionPolicy retention_policy_;
+  WallTime hold_time_ = WallTime::max();
   std::unique_ptr<io::File> file_;
   std::optional<PreparedSegment> next_segment_;
   bool is_preparing_segment_ = false;

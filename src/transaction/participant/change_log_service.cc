@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <string>
 #include <utility>
 #include <vector>
@@ -42,10 +43,12 @@ bool IsNeeded(const Record& record, Timestamp start_timestamp) {
 class ChangeLogService::LogCursor {
  public:
   LogCursor(ShardState& shard, const ChangeLogRequest& request)
-      : log_(shard.log), start_timestamp_(request.start_timestamp()) {
+      : log_(shard.log),
+        start_timestamp_(request.start_timestamp()),
+        accepts_image_pieces_(request.accepts_image_pieces()) {
     for (const ChangeLogRequest::Partition& entry : request.partitions()) {
       PartitionState& partition = partitions_[partition_ids_.emplace_back(entry.id())];
-      partition.min_epoch = entry.min_epoch();
+      partition.request = entry;
       partition.page.set_id(entry.id());
       partition.page.set_next_lsn(entry.next_lsn());
     }
@@ -57,19 +60,16 @@ class ChangeLogService::LogCursor {
 
   void ReadPage(ChangeLogReply& reply) {
     if (reader_ == nullptr) return;
-    if (is_at_end_) log_->ExtendReader(*reader_, partition_ids_);
-    is_at_end_ = false;
-    page_size_ = 0;
-    for (int i = 0; i < kMaxReadCountPerPage && page_size_ < kMaxPageSize && !is_at_end_; ++i) {
-      is_at_end_ = !reader_->ReadNextRecords([this](const auto& record) { AddRecord(record); });
+    if (queued_pages_.empty()) ReadRecords();
+    for (size_t size = 0; !queued_pages_.empty() && size < kMaxPageSize;
+         queued_pages_.pop_front()) {
+      size += queued_pages_.front().image_piece().size();
+      *reply.add_partitions() = std::move(queued_pages_.front());
     }
-    reply.set_has_more_records(!is_at_end_);
+    reply.set_has_more_records(!is_at_end_ || !queued_pages_.empty());
     buffered_size = reader_->SumBufferedSizes();
-    for (auto& [id, partition] : partitions_) {
-      if (!std::exchange(partition.has_changed, false)) continue;
-      std::string records = std::exchange(*partition.page.mutable_records(), {});
-      (*reply.add_partitions() = partition.page).set_records(std::move(records));
-    }
+    for (const ChangeLogReply::Partition& page : queued_pages_)
+      buffered_size += page.image_piece().size() + page.records().size();
   }
 
   bool is_reading = false;
@@ -81,15 +81,55 @@ class ChangeLogService::LogCursor {
  private:
   struct PartitionState {
     ChangeLogReply::Partition page;
-    Epoch min_epoch = 0;
+    ChangeLogRequest::Partition request;
     bool has_changed = false;
   };
+
+  void ReadRecords() {
+    if (is_at_end_) log_->ExtendReader(*reader_, partition_ids_);
+    is_at_end_ = false;
+    page_size_ = 0;
+    for (int i = 0; i < kMaxReadCountPerPage && page_size_ < kMaxPageSize && !is_at_end_; ++i) {
+      is_at_end_ = !reader_->ReadNextRecords([this](const auto& record) { AddRecord(record); });
+    }
+    for (auto& [id, partition] : partitions_) {
+      if (partition.has_changed) QueuePage(partition);
+    }
+  }
+
+  ChangeLogReply::Partition& QueuePage(PartitionState& partition) {
+    partition.has_changed = false;
+    std::string records = std::exchange(*partition.page.mutable_records(), {});
+    queued_pages_.emplace_back(partition.page).set_records(std::move(records));
+    return queued_pages_.back();
+  }
+
+  void QueueRecordInPieces(PartitionState& partition, Lsn lsn, Record record) {
+    QueuePage(partition);
+    const std::string_view images = std::exchange(record.before_images, {});
+    page_size_ += images.size();
+    const ChangeLogRequest::Partition& request = partition.request;
+    for (size_t offset = request.image_lsn() == lsn ? request.image_offset() : 0;
+         offset < images.size(); offset += kMaxPageSize) {
+      ChangeLogReply::Partition& page = QueuePage(partition);
+      page.set_image_lsn(lsn);
+      page.set_image_offset(offset);
+      page.set_image_piece(std::string(images.substr(offset, kMaxPageSize)));
+    }
+    record.internal_mutations = {};
+    std::string payload;
+    EncodeRecord(record, &payload);
+    ByteWriter(partition.page.mutable_records()).WriteString(payload);
+    partition.page.set_next_lsn(lsn + 1);
+    QueuePage(partition).set_image_lsn(lsn);
+  }
 
   void AddRecord(const storage::CommittedRecord& stored) {
     PartitionState& partition = partitions_.at(stored.partition);
     ChangeLogReply::Partition& page = partition.page;
     const Lsn lsn = stored.position.lsn;
-    if (page.has_gap() || lsn < page.next_lsn() || stored.position.epoch < partition.min_epoch)
+    if (page.has_gap() || lsn < page.next_lsn() ||
+        stored.position.epoch < partition.request.min_epoch())
       return;
     const StatusOr<Record> record = DecodeRecord(stored.batch);
     const bool is_typed = record.ok() && record->type != RecordType::kUntyped;
@@ -104,8 +144,13 @@ class ChangeLogService::LogCursor {
     }
     partition.has_changed = true;
     if (page.has_gap()) return;
+    const bool is_needed = IsNeeded(*record, start_timestamp_);
+    if (is_needed && accepts_image_pieces_ && record->type == RecordType::kAppliedPart &&
+        record->before_images.size() > 2 * kMaxPageSize) {
+      return QueueRecordInPieces(partition, lsn, *record);
+    }
     page.set_next_lsn(lsn + 1);
-    if (!IsNeeded(*record, start_timestamp_)) return;
+    if (!is_needed) return;
     const size_t size = stored.batch.size() - record->internal_mutations.size();
     ByteWriter(page.mutable_records()).WriteString(stored.batch.substr(0, size));
     page_size_ += size;
@@ -113,9 +158,11 @@ class ChangeLogService::LogCursor {
 
   replication::ReplicatedLog* log_;
   const Timestamp start_timestamp_;
+  const bool accepts_image_pieces_;
   std::vector<PartitionId> partition_ids_;
   std::map<PartitionId, PartitionState> partitions_;
   std::shared_ptr<storage::CommittedLogReader> reader_;
+  std::deque<ChangeLogReply::Partition> queued_pages_;
   size_t page_size_ = 0;
   bool is_at_end_ = false;
 };
@@ -124,8 +171,9 @@ ChangeLogService::ChangeLogService(ShardState* shard, LogCloser* closer)
     : shard_(shard), closer_(closer), fibers_(shard->environment.loop, kMaxConcurrentReadCount) {
   shard->transport->SetHandler(rpc::Service::kChangeLog,
                                [this](const rpc::Message& message) { HandleRequest(message); });
-  const auto update_policy = [shard] {
+  const auto update_policy = [this, shard] {
     shard->change_log.HandleCatalogChanged(shard->control->GetMap()->state().catalog());
+    holds_.HandleMapChanged(shard->control->GetMap()->state());
   };
   update_policy();
   shard->control->AddMapListener(update_policy);
@@ -135,6 +183,7 @@ void ChangeLogService::HandleRequest(const rpc::Message& message) {
   ChangeLogRequest request;
   if (!rpc::ParseProtobuf(message, request) || request.close_timestamp() > kMaxTimestamp) return;
   if (request.close_timestamp() != 0) closer_->RequestClose(request.close_timestamp());
+  holds_.HandleRequest(request);
   if (!request.partitions().empty()) {
     cursors_[request.cursor_id()] = std::make_shared<LogCursor>(*shard_, request);
     if (!expiry_timer_.is_pending()) RemoveIdleCursors();

@@ -7,14 +7,15 @@
 
 #include "io/fiber.h"
 #include "rpc/transport.h"
+#include "transaction/participant/change_log_holds.h"
 #include "transaction/participant/commit/log_closer.h"
 #include "transaction/participant/shard_state.h"
 
 namespace twinleaf::transaction {
 
 // Handles rpc::Service::kChangeLog: lets aggregators follow the committed records of this shard's
-// log, whatever role its copies have, and also after they have moved away. Readers keep no segment
-// from being released. The messages are in topology/change_log.proto.
+// log, whatever role its copies have, and also after they have moved away. The messages are in
+// topology/change_log.proto.
 class ChangeLogService {
  public:
   // The arguments must outlive this object.
@@ -30,6 +31,7 @@ class ChangeLogService {
   ShardState* shard_;
   LogCloser* closer_;
   std::map<uint64_t, std::shared_ptr<LogCursor>> cursors_;
+  ChangeLogHolds holds_{shard_};
   io::Timer expiry_timer_{shard_->environment.loop};
   io::FiberGroup fibers_;
 };

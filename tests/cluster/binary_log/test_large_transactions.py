@@ -1,5 +1,7 @@
 """Transactions that are larger than the memory of an aggregator."""
 
+import pytest
+
 from tests.cluster.binary_log.replica import (
     assert_equal_rows,
     follow_cluster,
@@ -8,6 +10,7 @@ from tests.cluster.binary_log.replica import (
     wait_for_replica,
 )
 from tests.cluster.harness import query
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 def test_replica_gets_transactions_that_exceed_memory(start_cluster, mysql):
@@ -62,3 +65,58 @@ def test_abandoned_readers_do_not_fill_the_memory_of_a_leaf(start_cluster):
     for _ in range(50):
         read_log(cluster.mysql_ports[0], file_name, f"--stop-position={offset + 1}")
     assert cluster.get_peak_memory("leaf-0") - initial_memory < 100 << 20
+
+
+@pytest.mark.parametrize(
+    "column_type",
+    [
+        pytest.param("LONGBLOB", id="bytes"),
+        pytest.param(
+            "JSON",
+            id="document",
+            marks=known_bug("journal/bugs/open/binary-log-converts-whole-values.md"),
+        ),
+    ],
+)
+def test_large_row_keeps_an_aggregator_within_its_memory_limit(
+    start_cluster, tmp_path, column_type
+):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="1GiB")
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, f"CREATE TABLE shop.t (id INT PRIMARY KEY, n INT, body {column_type})")
+        query(connection, "INSERT INTO shop.t VALUES (1, 0, NULL)")
+        query(connection, """UPDATE shop.t SET body = CONCAT('"', REPEAT('a', 15000000), '"')""")
+        query(connection, "SET GLOBAL log_bin = ON")
+        file_name, _, _ = get_position(connection)
+        initial_memory = cluster.get_peak_memory("aggregator-0")
+        query(connection, "UPDATE shop.t SET n = 1 WHERE id = 1")
+    read_log(cluster.mysql_ports[0], file_name, "--raw", f"--result-file={tmp_path}/")
+    assert (tmp_path / file_name).stat().st_size > 30_000_000
+    growth = cluster.get_peak_memory("aggregator-0") - initial_memory
+    assert_known_bug_fixed(growth < 50 << 20, f"the peak has grown by {growth >> 20} MiB")
+
+
+def test_replica_gets_rows_with_large_values(cluster, connection, database, mysql):
+    query(
+        connection,
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT UNIQUE, bytes LONGBLOB, document JSON,"
+        " words MEDIUMTEXT CHARSET latin1, at TIMESTAMP NULL,"
+        " label VARCHAR(40) AS (CONCAT(at, LEFT(words, 1))) STORED)",
+    )
+    query(mysql, "STOP REPLICA")
+    query(mysql, "RESET REPLICA ALL")
+    follow_cluster(mysql, cluster, 0)
+    document = "CONCAT('[', REPEAT('{\"a\": 1.5}, ', 100000), '1]')"
+    for statement in [
+        "SET time_zone = '+09:00'",
+        "INSERT INTO t (id, n, bytes) VALUES (1, 1, REPEAT(0xff, 9000000)), (2, 2, 'a')",
+        f"UPDATE t SET document = {document}, words = REPEAT('é', 600000), at = '2020-01-01'",
+        "UPDATE t SET n = n + 2, bytes = REPEAT('b', 1048576 - id + 1)",
+        "DELETE FROM t WHERE id = 2",
+        "SET time_zone = DEFAULT",
+    ]:
+        query(connection, statement)
+        wait_for_replica(mysql, connection)
+        select = f"SELECT id, n, MD5(bytes), MD5(document), MD5(words), label FROM {database}.t"
+        assert sorted(query(mysql, select)) == sorted(query(connection, select))

@@ -13,10 +13,11 @@ from tests.cluster.binary_log.replica import (
     follow_cluster,
     get_position,
     get_status_row,
+    read_log,
     run_gtid_server,
     wait_for_replica,
 )
-from tests.cluster.harness import query
+from tests.cluster.harness import query, wait_until
 from tests.cluster.recovery.test_multiple_failures import get_error_number
 from tests.conftest import FIRST_PORT
 from tests.known_bugs import assert_known_bug_fixed, known_bug
@@ -550,6 +551,23 @@ def test_replica_accepts_the_logged_changes(connection, database, compare_replic
     compare_replica()
 
 
+def test_expired_rows_leave_the_replica(connection, compare_replica):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, at DATETIME) TTL = at + INTERVAL 1 DAY")
+    query(connection, "INSERT INTO t VALUES (1, '2020-01-01'), (2, '9000-01-01')")
+    wait_until(lambda: query(connection, "SELECT id FROM t") == [(2,)], "the row to expire")
+    compare_replica()
+
+
+@known_bug("journal/bugs/open/numbering-truncates-table-of-replica.md")
+def test_replica_keeps_its_rows_while_they_are_numbered(connection, database, compare_replica):
+    query(connection, "CREATE TABLE t AS SELECT 1 AS n")
+    file_name, offset, _ = get_position(connection)
+    query(connection, "ALTER TABLE t ADD id INT AUTO_INCREMENT PRIMARY KEY")
+    compare_replica()
+    text = read_log(connection.port, file_name, f"--start-position={offset}")
+    assert_known_bug_fixed("TRUNCATE TABLE `t`" not in text, f"the log truncates {database}.t")
+
+
 def test_invalid_view_has_the_same_error_on_the_replica(connection, database, replica):
     for statement in CHANGES_BY_NAME["view-renamed-with-its-table"][:3]:
         query(connection, statement)
@@ -578,10 +596,36 @@ def test_row_is_adapted_only_beyond_the_limit_of_mysql(
     assert describe_tables(replica, database)[0].split()[1] == expected_type
 
 
+@pytest.mark.parametrize(
+    ("length", "expected_type"), [(145, "binary(255)"), (146, "varbinary(256)")]
+)
+def test_record_is_adapted_only_beyond_the_limit_of_innodb(
+    connection, database, replica, compare_replica, length, expected_type
+):
+    columns = ", ".join(f"c{index} BINARY(255)" for index in range(31))
+    definition = f"({columns}, last BINARY({length}), words CHAR(99), n INT, kind ENUM('a'))"
+    query(connection, f"CREATE TABLE t {definition}")
+    query(connection, "INSERT INTO t (c0, c30, last) VALUES ('a', 'b', 'c')")
+    compare_replica()
+    assert describe_tables(replica, database)[0].split()[1] == expected_type
+    if expected_type != "binary(255)":
+        with pytest.raises(pymysql.MySQLError, match="1118"):
+            query(replica, f"CREATE TABLE {database}.unadapted {definition}")
+
+
+def test_adapted_record_keeps_its_padding(connection, compare_replica):
+    columns = ", ".join(f"c{index} BINARY(250)" for index in range(40))
+    query(connection, f"CREATE TABLE t (code BINARY(42) DEFAULT 'x', {columns}, KEY (c0))")
+    query(connection, "INSERT INTO t (c0) VALUES ('a')")
+    query(connection, "ALTER TABLE t MODIFY code BINARY(50), ADD added BINARY(50) NOT NULL")
+    query(connection, "UPDATE t SET c1 = 'b'")
+    compare_replica()
+
+
 @known_bug("journal/bugs/open/definition-exceeds-limits-of-replica.md")
-def test_replica_accepts_a_row_beyond_the_limit_of_innodb(connection, replica):
+def test_replica_accepts_more_text_columns_than_innodb(connection, replica):
     wait_for_replica(replica, connection)
-    query(connection, f"CREATE TABLE t ({', '.join(f'c{i} BINARY(255)' for i in range(40))})")
+    query(connection, f"CREATE TABLE t ({', '.join(f'c{i} TEXT' for i in range(200))})")
     try:
         wait_for_replica(replica, connection)
     except AssertionError:

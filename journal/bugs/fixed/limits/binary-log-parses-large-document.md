@@ -10,6 +10,6 @@ index of the log.
 **Fix.** It encodes the normalized text as the parser reports it, and keeps elements in a packed form. The bytes of the events are
 the same.
 
-**Cost.** None. A document is still encoded in one step on the event loop, and outside the memory budget.
+**Cost.** None. A [later fix](binary-log-copies-large-rows.md) moved the encoding to a worker, and charges its memory.
 
 **Tests.** `test_position_after_a_document_of_many_elements_needs_little_memory`.
