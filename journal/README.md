@@ -122,6 +122,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [ALTER TABLE rounds values that MySQL keeps (open)](bugs/open/alter-rounds-doubles.md)
 - [ALTER TABLE runs two statements that MySQL refuses (open)](bugs/open/alter-table-lacks-two-errors.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
+- [The binary log loads some large values whole (open)](bugs/open/binary-log-converts-whole-values.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
@@ -136,6 +137,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
+- [A replica's table is incomplete while its rows are numbered (open)](bugs/open/numbering-truncates-table-of-replica.md)
 - [Release 0.4.0 cannot alter a table with an index that only 0.4.1 accepts (open)](bugs/open/old-release-cannot-alter-table-with-new-index.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
@@ -150,7 +152,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [The binary log ignores sql_log_bin (open)](bugs/open/sql-log-bin-has-no-effect.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
-- [A reader of the binary log takes an aggregator past its memory limit (open)](bugs/open/uncharged-aggregator-memory.md)
 - [An undo statement changes the type of a JSON `TIMESTAMP` outside the range in UTC (open)](bugs/open/undo-changes-type-of-json-timestamp.md)
 - [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
 - [The upgrade of generated values fails on a negative difference of unsigned columns (open)](bugs/open/upgrade-job-refuses-negative-difference.md)
@@ -297,6 +298,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: limits
 
+- [A reader of the binary log took an aggregator past its memory limit](bugs/fixed/limits/binary-log-copies-large-rows.md)
 - [Abandoned readers of the binary log filled the memory of the leaves](bugs/fixed/limits/binary-log-cursors-fill-leaves.md)
 - [One JSON document took each aggregator past its memory limit](bugs/fixed/limits/binary-log-parses-large-document.md)
 - [The binary log stopped at a transaction that exceeded the aggregator's memory](bugs/fixed/limits/binary-log-stops-at-large-transaction.md)
@@ -473,6 +475,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The binary log omitted the rows of RESTORE TABLE](bugs/fixed/replication/binary-log-omits-restored-table.md)
 - [The binary log omitted the settings of a schema change](bugs/fixed/replication/binary-log-omits-session-settings.md)
 - [Logged schema changes and restores stopped a MySQL replica](bugs/fixed/replication/binary-log-schema-statements.md)
+- [A burst of writes ended the binary log](bugs/fixed/replication/burst-ends-binary-log.md)
 - [A cancelled takeover makes a solo leaf commit without its witnesses](bugs/fixed/replication/cancelled-takeover-leaves-gap.md)
 - [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
 - [A channel changed some logged values](bugs/fixed/replication/channel-changes-logged-values.md)
@@ -512,6 +515,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The check of a dump's position missed two kinds of newer dump](bugs/fixed/replication/dump-check-missed-newer-dumps.md)
 - [The check of a dump's position refused safe dumps](bugs/fixed/replication/dump-check-refused-safe-dumps.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
+- [A table with many CHAR or BINARY columns stopped a replica](bugs/fixed/replication/fixed-columns-exceed-innodb-record.md)
 - [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)
 - [A read of gtid_executed ignored KILL](bugs/fixed/replication/gtid-executed-ignores-kill.md)
 - [gtid_purged refused tagged GTIDs and long sets](bugs/fixed/replication/gtid-purged-refuses-sets.md)
