@@ -776,6 +776,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The disk reserve stopped leaves, and kept deleted rows](bugs/fixed/storage/disk-reserve-blocks-recovery.md)
 - [A dropped table kept its space on a half-full disk](bugs/fixed/storage/dropped-table-keeps-space.md)
 - [A failing disk gave a spilled transaction an error that is not retryable](bugs/fixed/storage/failed-disk-error-is-not-retryable.md)
+- [The ingestions of a load kept flushes waiting](bugs/fixed/storage/ingestions-starve-flushes.md)
 - [On nearly full disks, a large commit never ended](bugs/fixed/storage/large-commit-on-full-disks.md)
 - [A damaged footer kept a leaf with a half-full disk from starting](bugs/fixed/storage/lsm-salvage-lacks-space.md)
 - [A damaged file changed the storage engine of a leaf with one thread](bugs/fixed/storage/quarantine-changes-engine.md)

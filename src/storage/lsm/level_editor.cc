@@ -1,6 +1,7 @@
 #include "storage/lsm/level_editor.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "storage/lsm/table_source.h"
@@ -33,7 +34,8 @@ Status LevelEditor::LoadLevels() {
 }
 
 Status LevelEditor::AddFlushedRun(std::span<const KeyRange> deleted_ranges, const TableRun& run) {
-  const std::lock_guard lock(mutex_);
+  mutex_.LockWithPriority();
+  const std::lock_guard lock(mutex_, std::adopt_lock);
   LevelSet levels = *levels_;
   for (const KeyRange& range : deleted_ranges) levels.RemoveRange(range);
   levels.runs.insert(levels.runs.begin(), run);

@@ -6,12 +6,12 @@
 #include <atomic>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
 #include "storage/lsm/compaction_picker.h"
 #include "storage/lsm/manifest.h"
+#include "storage/lsm/queued_mutex.h"
 
 namespace twinleaf::storage {
 
@@ -28,7 +28,8 @@ class LevelEditor {
 
   Status LoadLevels();
 
-  // Removes `deleted_ranges` from all runs, and then adds `run` as the newest.
+  // Removes `deleted_ranges` from all runs, and then adds `run` as the newest. Writes can stall
+  // until then, so it goes ahead of the waiting changes. Only one thread may call it.
   Status AddFlushedRun(std::span<const KeyRange> deleted_ranges, const TableRun& run);
 
   // Records `run` as the next copy of `partition`, in which it lies. See LevelSet::staged_copies.
@@ -45,6 +46,8 @@ class LevelEditor {
   // Installs `output`, unless it is an error, which is then returned.
   Status EndCompaction(const Compaction* compaction, StatusOr<TableRun> output);
 
+  size_t CountWaitingCalls() const { return mutex_.CountWaiters(); }
+
  private:
   struct RunningCompaction {
     Compaction compaction;
@@ -57,7 +60,7 @@ class LevelEditor {
 
   const uint64_t min_level_size_;
   Listener listener_;
-  std::mutex mutex_;
+  QueuedMutex mutex_;  // Is held during the syncs of the manifest.
   Manifest manifest_;
   std::shared_ptr<const LevelSet> levels_;
   std::list<RunningCompaction> running_compactions_;
