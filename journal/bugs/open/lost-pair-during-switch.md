@@ -17,10 +17,11 @@ has added since.
 still get 1213. A lost pair cannot be told from one that still serves an aggregator with the old definition, and nothing
 would detect that the new sequence repeats an id which that aggregator has stored.
 
-**Independent check of the argument,** by a model-run review by someone who did not write it. It holds only for the present order of
-steps, in which the new sequence is published before the old one is fenced. A safe protocol exists. A reversible version that refuses
-inserts could be fenced first, and the new sequence published after that. If the fence fails, no node has used the new sequence, so the master
-can publish the old one again. That needs a new state of a table, and a job that steps back and tries again. It is not built.
+**Independent check of the argument,** by a model-run review by someone who did not write it. It holds only for inserts that use the
+new sequence alone. Until the fence has succeeded, an insert could claim each value from both sequences, and raise both for an explicit
+value. That excludes the ids of either definition, and needs no master for generated values. It is not built, because the definition
+does not name the former sequence. Fencing before the publication is no alternative: if the master died in between, the table would
+refuse inserts, which breaks promise 6.
 
 **Tests.** `PrimaryKeyChangeTest.WritesContinueIfAPairIsLostBeforeTheFence`, `ChecksAndIdsContinueIfAPairIsLostBeforeTheFence`,
 `LockingReadsExcludeEachOtherIfTheJobLosesItsLockBeforeItsFence` and
