@@ -19,6 +19,8 @@ namespace {
 
 constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kLogArchive>();
 constexpr std::string_view kOwnerFileName = "archive";
+// Replaces the cluster's id in that file. Release 0.4.0 takes it as the id of another cluster.
+constexpr std::string_view kAbandonedOwner = "abandoned";
 constexpr std::string_view kStreamPrefix = "log-";
 // Its files are named like the objects of a stream.
 constexpr std::string_view kPointDirectory = "points";
@@ -116,15 +118,41 @@ Status ArchiveFiles::Initialize(uint64_t cluster_id) const {
   TL_RETURN_IF_ERROR(location_.RunOnWorker([&](io::Disk& disk) -> Status {
     TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, location_.ListDirectory(""));
     if (std::ranges::count(names, kOwnerFileName) != 0) return OkStatus();
-    if (!names.empty()) {
+    const std::string reservation = fmt::format("reserved-{}", cluster_id);
+    const auto check_is_empty = [&](const std::vector<std::string>& entries) {
+      if (std::ranges::count(entries, reservation) == std::ssize(entries)) return OkStatus();
       return MakeError(errors::kFileExists, "'{}' is neither empty nor a log archive",
                        location_.name());
-    }
+    };
+    TL_RETURN_IF_ERROR(check_is_empty(names));
+    // Of two clusters that have both found the location empty, at least one sees the other's file.
     TL_RETURN_IF_ERROR(disk.CreateDirectories(location_.GetPath()));
-    return io::WriteCheckedFile(disk, location_.GetPath(kOwnerFileName), kFormatVersion,
-                                std::to_string(cluster_id));
+    TL_RETURN_IF_ERROR(location_.WriteFile(reservation, ""));
+    const StatusOr<std::vector<std::string>> later_names = location_.ListDirectory("");
+    Status status = later_names.ok() ? check_is_empty(*later_names) : later_names.status();
+    if (status.ok()) status = WriteOwnerMark(std::to_string(cluster_id));
+    disk.RemoveFile(location_.GetPath(reservation)).IgnoreError();
+    return status;
   }));
   return CheckOwner(cluster_id);
+}
+
+Status ArchiveFiles::Abandon() const {
+  TL_RETURN_IF_ERROR(WriteEndMark(""));
+  return location_.RunOnWorker([&](io::Disk&) { return WriteOwnerMark(kAbandonedOwner); });
+}
+
+Status ArchiveFiles::MakeAbandonedError() const {
+  return MakeError(errors::kFileExists,
+                   "Log archive '{}' has ended, because it has writes that its cluster has lost, "
+                   "as after a return to older disks. Set log_archive to a new location, and make "
+                   "new backups",
+                   location_.name());
+}
+
+Status ArchiveFiles::WriteOwnerMark(std::string_view owner) const {
+  return io::WriteCheckedFile(location_.GetDisk(), location_.GetPath(kOwnerFileName),
+                              kFormatVersion, owner);
 }
 
 Status ArchiveFiles::CheckOwner(uint64_t cluster_id) const {
@@ -136,6 +164,7 @@ Status ArchiveFiles::ReadOwnerMark(uint64_t cluster_id) const {
       const std::string owner,
       io::ReadCheckedFile(location_.GetDisk(), location_.GetPath(kOwnerFileName), kFormatVersion));
   if (owner == std::to_string(cluster_id)) return OkStatus();
+  if (owner == kAbandonedOwner) return MakeAbandonedError();
   return MakeError(errors::kFileExists, "'{}' is the log archive of another cluster",
                    location_.name());
 }
@@ -286,6 +315,14 @@ Status ArchiveFiles::DeleteExpiredObjects(uint64_t cluster_id, uint64_t expiry_t
   TL_RETURN_IF_ERROR(location_.RunOnWorker([&](io::Disk& disk) -> Status {
     TL_ASSIGN_OR_RETURN(const uint64_t pinned_timestamp, FindPinnedTimestamp(disk, now));
     expiry_timestamp = std::min(expiry_timestamp, pinned_timestamp);
+    // A standby of an unavailable source stays at its last point, which needs its base.
+    TL_ASSIGN_OR_RETURN(const uint64_t last_point, FindLastRecoveryPoint(expiry_timestamp));
+    if (last_point != 0) {
+      const StatusOr<RecoveryPoint> point = ReadRecoveryPoint(disk, last_point);
+      if (!point.ok() && !IsLostObjectError(point.status())) return point.status();
+      const uint64_t base_timestamp = point.ok() ? point->base_timestamp() : 0;
+      expiry_timestamp = base_timestamp != 0 ? base_timestamp : last_point;
+    }
     // Storage that is not mounted lists neither pins nor base copies.
     TL_RETURN_IF_ERROR(ReadOwnerMark(cluster_id));
     return DeleteObjects(disk, std::string(kPointDirectory), expiry_timestamp);

@@ -31,6 +31,7 @@ class ArchiveFiles {
   const Location& location() const { return location_; }
   uint64_t archive_id() const { return archive_id_; }
   std::string MakeStreamName(uint64_t random_id) const;
+  Status MakeAbandonedError() const;
 
   // These suspend the fiber.
 
@@ -38,6 +39,9 @@ class ArchiveFiles {
   Status Initialize(uint64_t cluster_id) const;
   // Fails unless this node sees that mark, and so shares its storage with the node that made it.
   Status CheckOwner(uint64_t cluster_id) const;
+  // Ends the archive for good, because the cluster's history no longer continues it. Both functions
+  // above then fail with MakeAbandonedError(), while restores and standbys still read the files.
+  Status Abandon() const;
   // Reads the last object of each stream, and counts the streams in `progress` unless it is null.
   StatusOr<Inventory> ReadInventory(std::atomic<size_t>* progress = nullptr) const;
   // The same for only `streams` and those that the hints of `partitions` name, so its duration does
@@ -47,7 +51,8 @@ class ArchiveFiles {
   // Returns the sorted names of this activation's streams.
   StatusOr<std::vector<std::string>> ListOwnStreams() const;
   // Deletes the objects and recovery points below `expiry_timestamp`, also those of other
-  // activations. It keeps those that a pin needs at `now`, and the log above `replay_start`.
+  // activations. It keeps those that a pin needs at `now`, the log above `replay_start`, and the
+  // last point below `expiry_timestamp` with its base.
   Status DeleteExpiredObjects(uint64_t cluster_id, uint64_t expiry_timestamp, uint64_t replay_start,
                               WallTime now) const;
   // Records that this activation has ended, and where the log continues, if it does.
@@ -101,6 +106,7 @@ class ArchiveFiles {
   StatusOr<Inventory> ReadStreams(std::span<const std::string> streams,
                                   std::atomic<size_t>* progress) const;
   Status ReadOwnerMark(uint64_t cluster_id) const;
+  Status WriteOwnerMark(std::string_view owner) const;
   Status DeleteObjects(io::Disk& disk, const std::string& stream, uint64_t end_timestamp) const;
   // Deletes the pins that have ended, and returns the lowest timestamp of the others.
   StatusOr<uint64_t> FindPinnedTimestamp(io::Disk& disk, WallTime now) const;

@@ -211,10 +211,12 @@ Status Archiver::MaintainArchive() {
   const bool is_maintainer = writer_->IsPrimary(0);
   TL_ASSIGN_OR_RETURN(const ArchiveFiles files, LocateFiles());
   TL_RETURN_IF_ERROR(files.CheckOwner(resources_.control->GetMap()->state().cluster_id()));
-  Status status = is_maintainer ? DeleteExpiredObjects(files) : OkStatus();
   const StatusOr<bool> has_found_loss = VerifyObjects(files);
-  status.Update(has_found_loss.status());
-  if (is_maintainer || has_found_loss.value_or(false)) status.Update(RecordGaps(files));
+  Status status = has_found_loss.status();
+  if (!is_maintainer && !has_found_loss.value_or(false)) return status;
+  TL_ASSIGN_OR_RETURN(const Inventory inventory, files.ReadInventory());
+  status.Update(RecordGaps(files, inventory));
+  if (is_maintainer) status.Update(DeleteExpiredObjects(files, inventory));
   return status;
 }
 
@@ -229,19 +231,23 @@ StatusOr<bool> Archiver::VerifyObjects(const ArchiveFiles& files) {
   return verifier_.VerifyNextObjects(files, streams, kVerificationLimits);
 }
 
-Status Archiver::DeleteExpiredObjects(const ArchiveFiles& files) {
+Status Archiver::DeleteExpiredObjects(const ArchiveFiles& files, const Inventory& inventory) {
   const std::optional<WallTime> now = resources_.control->GetConfirmedWallTime();
   if (!now) return OkStatus();
   TL_ASSIGN_OR_RETURN(const auto copies, ListBaseCopies(files.location()));
   uint64_t replay_start = UINT64_MAX;
   for (const auto& [id, copy] : copies) replay_start = std::min(replay_start, GetReplayStart(copy));
-  return files.DeleteExpiredObjects(resources_.control->GetMap()->state().cluster_id(),
-                                    GetExpiryTimestamp(settings_, *now), replay_start, *now);
+  // A standby stays at the last moment that all partitions have archived, however old it is.
+  const topology::ClusterMapPointer map = resources_.control->GetMap();
+  const std::vector<TimestampRange> ranges = inventory.ListCompleteRanges(map->partition_count());
+  if (ranges.empty()) return OkStatus();
+  return files.DeleteExpiredObjects(
+      map->state().cluster_id(), std::min(GetExpiryTimestamp(settings_, *now), ranges.back().end),
+      replay_start, *now);
 }
 
-Status Archiver::RecordGaps(const ArchiveFiles& files) {
+Status Archiver::RecordGaps(const ArchiveFiles& files, const Inventory& inventory) {
   const topology::ClusterMapPointer map = resources_.control->GetMap();
-  TL_ASSIGN_OR_RETURN(const Inventory inventory, files.ReadInventory());
   std::vector<TimestampRange> ranges = inventory.ListCompleteRanges(map->partition_count());
   const uint64_t end = ranges.empty() ? 0 : ranges.back().end;
   std::erase_if(ranges, [&](const TimestampRange& range) {

@@ -42,8 +42,8 @@ class Archiver final : public replication::LogArchive {
   Status MaintainArchive();
   // Returns whether it has found a lost object.
   StatusOr<bool> VerifyObjects(const ArchiveFiles& files);
-  Status DeleteExpiredObjects(const ArchiveFiles& files);
-  Status RecordGaps(const ArchiveFiles& files);
+  Status DeleteExpiredObjects(const ArchiveFiles& files, const Inventory& inventory);
+  Status RecordGaps(const ArchiveFiles& files, const Inventory& inventory);
   StatusOr<ArchiveFiles> LocateFiles() const;
 
   const ShardResources resources_;

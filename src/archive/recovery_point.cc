@@ -5,11 +5,20 @@
 #include "archive/settings.h"
 
 namespace twinleaf::archive {
+namespace {
+
+constexpr uint64_t kPointsPerBaseCheck = 10;
+
+}  // namespace
 
 Status RecoveryPointWriter::WritePoint(const ArchiveFiles& files, RecoveryPoint point,
                                        const topology::CatalogState& catalog,
                                        Duration max_base_age) {
-  return files.location().RunOnWorker([&](io::Disk&) -> Status {
+  return files.location().RunOnWorker([&](io::Disk& disk) -> Status {
+    if (base_.timestamp() != 0 && ++point_count_ % kPointsPerBaseCheck == 0 &&
+        IsLostObjectError(files.ReadRecoveryPoint(disk, base_.timestamp()).status())) {
+      base_.Clear();
+    }
     // Each point repeats the changes since its base, so a new base eventually costs less.
     if (point.activation_id() != base_.activation_id() || change_size_ > base_.ByteSizeLong() ||
         point.timestamp() - base_.timestamp() > CountMicroseconds(max_base_age)) {

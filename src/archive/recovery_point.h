@@ -16,6 +16,7 @@ namespace twinleaf::archive {
 class RecoveryPointWriter {
  public:
   // Adds `catalog` to `point`, and stores it. It depends on no file that is `max_base_age` older.
+  // A base that the storage has lost is replaced within ten points.
   Status WritePoint(const ArchiveFiles& files, RecoveryPoint point,
                     const topology::CatalogState& catalog, Duration max_base_age);
 
@@ -24,6 +25,7 @@ class RecoveryPointWriter {
 
   RecoveryPoint base_;
   size_t change_size_ = 0;  // Of the entries in all points since `base_`.
+  uint64_t point_count_ = 0;
 };
 
 // Returns the last point at or below `max_timestamp`, if there is one.

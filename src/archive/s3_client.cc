@@ -181,12 +181,12 @@ StatusOr<S3Response> S3Client::SendOnce(CURL* handle, const S3Request& request,
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &http_status);
   if (http_status == 416) return S3Response{};
   const bool is_success = http_status / 100 == 2;
-  if (!is_success || request.result_element != nullptr) {
+  if (!is_success || request.method != "GET") {
     pugi::xml_document document;
     const bool is_complete = document.load_buffer(response.body.data(), response.body.size());
     // The rest of an error document can repeat the access key.
     const std::string_view code = document.child("Error").child_value("Code");
-    const bool lacks_result = is_success && code.empty() &&
+    const bool lacks_result = is_success && code.empty() && request.result_element != nullptr &&
                               (!is_complete || document.child(request.result_element).empty());
     if (http_status >= 500 || http_status == 408 || http_status == 429 || lacks_result ||
         std::ranges::count(kTransientErrorCodes, code) != 0) {

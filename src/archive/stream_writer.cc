@@ -10,6 +10,7 @@
 #include "base/cluster_version.h"
 #include "topology/change_log_state.h"
 #include "topology/partition_rules.h"
+#include "transaction/log/record.h"
 
 namespace twinleaf::archive {
 namespace {
@@ -95,7 +96,12 @@ Status StreamWriter::ResumePartitions(const ArchiveFiles& files) {
       progress.is_resumed = true;
       if (inventory.GetRanges(id).empty()) continue;
       const LogRange& range = inventory.GetRanges(id).back();
-      if (range.timeline == progress.timeline) progress.read_lsn = range.last_lsn;
+      if (range.timeline == progress.timeline) {
+        progress.first_archived_lsn = range.runs.front().first_lsn();
+        progress.read_lsn = progress.last_archived_lsn = range.last_lsn;
+        progress.max_archived_timestamp =
+            std::ranges::max(range.runs, {}, &Run::last_object_timestamp).last_object_timestamp();
+      }
       progress.closed_wall_time = std::max(start_wall_time_, range.closed_wall_time);
       progress.archived_wall_time = progress.closed_wall_time;
       if (progress.was_demoted) {
@@ -143,10 +149,14 @@ void StreamWriter::AddRecord(const storage::CommittedRecord& record) {
   const auto entry = partitions_.find(record.partition);
   if (entry == partitions_.end()) return;
   Progress& progress = entry->second;
-  if (!progress.is_resumed || record.position.lsn <= progress.read_lsn ||
-      record.position.epoch < progress.timeline) {
-    return;
+  if (!progress.is_resumed || record.position.epoch < progress.timeline) return;
+  // After all nodes have returned to older disks, the cluster uses the same LSNs and epochs again.
+  if (record.position.lsn >= progress.first_archived_lsn &&
+      record.position.lsn <= progress.last_archived_lsn) {
+    const StatusOr<transaction::Record> decoded = transaction::DecodeRecord(record.batch);
+    has_diverged_ |= decoded.ok() && decoded->timestamp > progress.max_archived_timestamp;
   }
+  if (has_diverged_ || record.position.lsn <= progress.read_lsn) return;
   if (record.position.lsn > progress.read_lsn + 1) {
     has_unwritten_gap_ = true;
     if (progress.read_lsn != 0) {
@@ -159,6 +169,12 @@ void StreamWriter::AddRecord(const storage::CommittedRecord& record) {
 }
 
 Status StreamWriter::WriteObject(const ArchiveFiles& files) {
+  if (has_diverged_) {
+    if (files.CheckOwner(resources_.control->GetMap()->state().cluster_id()).ok()) {
+      TL_RETURN_IF_ERROR(files.Abandon());
+    }
+    return files.MakeAbandonedError();
+  }
   if (unwritten_object_.empty() && encoder_.buffered_size() == 0) return OkStatus();
   const uint64_t now = ReadWallTime(*resources_.environment.clock, *resources_.control);
   const topology::ClusterMapPointer map = resources_.control->GetMap();

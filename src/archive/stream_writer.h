@@ -74,6 +74,10 @@ class StreamWriter {
     bool has_hint = false;
     Lsn promotion_lsn = 0;  // The last one that was committed when this copy became the primary.
     Lsn read_lsn = 0;
+    // The records that the archive had when this writer resumed, and a bound on their timestamps.
+    Lsn first_archived_lsn = 0;
+    Lsn last_archived_lsn = 0;
+    uint64_t max_archived_timestamp = 0;
     // The first is for the lag, and is the time of the promotion until the writer has resumed.
     uint64_t archived_wall_time = 0;
     uint64_t closed_wall_time = 0;
@@ -101,6 +105,8 @@ class StreamWriter {
   std::vector<LogGap> fillable_gaps_;
   bool has_unwritten_gap_ = false;
   bool has_stored_gap_ = false;
+  // The archive has another record at the LSN of one in this leaf's log.
+  bool has_diverged_ = false;
 };
 
 }  // namespace twinleaf::archive

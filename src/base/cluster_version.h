@@ -70,6 +70,8 @@ inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kCatalogEntry, 4, cluster_version::kBaseline},
     {StoredFormat::kBackupRows, 2, cluster_version::kBaseline},
     {StoredFormat::kBackupManifest, 3, cluster_version::kBaseline},
+    // The same layout. Release 0.4.0 would drop fields of the definitions in it.
+    {StoredFormat::kBackupManifest, 4, cluster_version::kSafetyFixes},
     {StoredFormat::kSequenceAllocator, 2, cluster_version::kBaseline},
     {StoredFormat::kRow, 1, cluster_version::kBaseline},
     {StoredFormat::kPasswordRecord, 1, cluster_version::kBaseline},

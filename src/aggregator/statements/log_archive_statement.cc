@@ -205,6 +205,10 @@ Status ShowLogArchive(const Request& request) {
     TL_ASSIGN_OR_RETURN(
         const std::vector<archive::TimestampRange> ranges,
         AccessStorage(session, [=] { return ListRanges(files, partition_count, loop); }));
+    const uint64_t cluster_id = session.thread().control().GetMap()->state().cluster_id();
+    const Status owner_status =
+        AccessStorage(session, [=] { return files.CheckOwner(cluster_id); });
+    if (!owner_status.ok()) session.evaluation().warnings.Add(owner_status);
     const auto format = [&](uint64_t timestamp) {
       return Value::String(ddl::FormatTimestamp(std::max(timestamp, settings.start_wall_time()),
                                                 session.settings().time_zone));
@@ -243,14 +247,14 @@ Status WaitForLogOfRemovedLeaves(const topology::ClusterMap& before, uint64_t st
 
 Status AddBaseCopies(Session& session, topology::NodeChange& change) {
   SqlThread& thread = session.thread();
-  const std::string name =
-      archive::ReadSettings(thread.control().GetMap()->state().catalog()).location();
-  if (name.empty()) return OkStatus();
-  TL_ASSIGN_OR_RETURN(
-      const archive::Location location,
-      archive::Location::Resolve(thread.environment(), thread.options().storage, name));
-  TL_ASSIGN_OR_RETURN(const auto copies, AccessStorage(session, [location] {
-                        return archive::ListBaseCopies(location);
+  const archive::Settings settings = ReadSettings(session);
+  if (settings.location().empty()) return OkStatus();
+  TL_ASSIGN_OR_RETURN(const archive::ArchiveFiles files, LocateFiles(settings, session));
+  const uint64_t cluster_id = thread.control().GetMap()->state().cluster_id();
+  Status owner_status = AccessStorage(session, [=] { return files.CheckOwner(cluster_id); });
+  if (HasErrorCode(owner_status, errors::kFileExists)) return owner_status;
+  TL_ASSIGN_OR_RETURN(const auto copies, AccessStorage(session, [files] {
+                        return archive::ListBaseCopies(files.location());
                       }));
   for (const auto& [id, copy] : copies) change.add_log_ends()->set_partition_id(id);
   return OkStatus();

@@ -54,11 +54,11 @@ StatusOr<topology::CatalogState> ReadLatestCatalog(const archive::ArchiveFiles& 
   return point ? ReadCatalog(files, *point) : topology::CatalogState();
 }
 
-// Returns the text of the column `Error`, or an empty one. The master reports unreadable storage.
+// Returns the text of the column `Error`, or an empty one. A promotion needs the latest catalog.
 std::string DescribeError(const ddl::StandbyState& state, Session& session) {
   if (!state.error().empty()) return state.error();
   const auto source = ReadSource(state.location(), session, ReadLatestCatalog);
-  const Status status = source.ok() ? CheckPasswordsAreReadable(*source, session) : OkStatus();
+  const Status status = source.ok() ? CheckPasswordsAreReadable(*source, session) : source.status();
   return status.ok() ? "" : std::string(GetMessage(status));
 }
 

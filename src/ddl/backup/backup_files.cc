@@ -9,8 +9,8 @@
 namespace twinleaf::ddl {
 namespace {
 
-constexpr uint32_t kManifestFormatVersion =
-    GetConstantFormatVersion<StoredFormat::kBackupManifest>();
+constexpr uint32_t kMaxManifestFormatVersion =
+    GetFormatVersion(StoredFormat::kBackupManifest, cluster_version::kSupported.max);
 // It has no accounts and no position in the log archive.
 constexpr uint32_t kMinManifestFormatVersion = 2;
 constexpr std::string_view kManifestName = "manifest";
@@ -36,7 +36,7 @@ std::map<std::string, uint64_t> ListFileSizes(const Manifest& manifest) {
 StatusOr<BackupFiles> BackupFiles::Locate(const Resources& resources, std::string_view name) {
   TL_ASSIGN_OR_RETURN(archive::Location location,
                       archive::Location::Resolve(resources.environment, resources.storage, name));
-  return BackupFiles(std::move(location));
+  return BackupFiles(std::move(location), resources.control_client);
 }
 
 Status BackupFiles::ReserveDirectory(uint64_t job_id) const {
@@ -103,9 +103,14 @@ Status BackupFiles::WriteManifest(const Manifest& manifest) const {
           fmt::format("{} has {} bytes, expected {}", entry.first, size, entry.second));
     }));
   }
+  const uint32_t version =
+      GetFormatVersion(StoredFormat::kBackupManifest,
+                       DecodeClusterVersion(control_client_->GetMap()->state().cluster_version()));
   return RunOnWorker([&](io::Disk& disk) {
-    return io::WriteCheckedFile(disk, GetPath(kManifestName), kManifestFormatVersion,
-                                manifest.SerializeAsString());
+    const std::string path = GetPath(kManifestName);
+    TL_RETURN_IF_ERROR(io::WriteCheckedFile(disk, path, version, manifest.SerializeAsString()));
+    // S3 renames a file by copying it, and a proxy can alter that reply.
+    return ExplainReadError(io::ReadCheckedFile(disk, path, version).status(), kManifestName);
   });
 }
 
@@ -118,12 +123,12 @@ StatusOr<Manifest> BackupFiles::ReadManifest() const {
                        "Backup '{}' is not in this aggregator's backup directory", name());
     }
     const StatusOr<std::string> bytes = io::ReadCheckedFile(
-        disk, GetPath(kManifestName), kManifestFormatVersion, kMinManifestFormatVersion);
+        disk, GetPath(kManifestName), kMaxManifestFormatVersion, kMinManifestFormatVersion);
     if (HasErrorCode(bytes.status(), errors::kUnsupported)) {
       return MakeError(errors::kUnsupported,
                        "Backup '{}' does not have a format version from {} to {}. Restore it with "
                        "the release that wrote it, and upgrade that cluster",
-                       name(), kMinManifestFormatVersion, kManifestFormatVersion);
+                       name(), kMinManifestFormatVersion, kMaxManifestFormatVersion);
     }
     TL_RETURN_IF_ERROR(ExplainReadError(bytes.status(), kManifestName));
     return manifest.ParseFromString(*bytes) ? OkStatus()

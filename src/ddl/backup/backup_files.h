@@ -44,7 +44,8 @@ class BackupFiles {
   StatusOr<std::unique_ptr<io::File>> CreateFile(uint64_t job_id, std::string_view file_name) const;
   StatusOr<std::unique_ptr<io::File>> OpenFile(std::string_view file_name) const;
 
-  // Fails unless this aggregator sees every file of `manifest` in full.
+  // Fails unless this aggregator sees every file of `manifest` in full, and can read the manifest
+  // back.
   Status WriteManifest(const Manifest& manifest) const;
   StatusOr<Manifest> ReadManifest() const;
 
@@ -54,7 +55,8 @@ class BackupFiles {
   }
 
  private:
-  explicit BackupFiles(archive::Location location) : location_(std::move(location)) {}
+  BackupFiles(archive::Location location, topology::ControlClient* control_client)
+      : location_(std::move(location)), control_client_(control_client) {}
 
   std::string GetPath(std::string_view file_name = {}) const {
     return location_.GetPath(file_name);
@@ -64,6 +66,7 @@ class BackupFiles {
   Status CheckFileName(std::string_view file_name) const;
 
   archive::Location location_;
+  topology::ControlClient* control_client_;
 };
 
 }  // namespace twinleaf::ddl

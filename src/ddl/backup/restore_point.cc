@@ -182,7 +182,9 @@ StatusOr<std::vector<TaskReport>> LocateRestorePoint(const std::optional<std::st
                                 archive_name, end.is_gap ? "has a gap after" : "ends at",
                                 FormatTimestamp(end.wall_time, time_zone), end.partition);
   if (until && moment > end.timestamp) return end_status;
-  if (!until && end.is_gap) result.warnings.push_back(end_status);
+  if (!until && (end.is_gap || (can_grow && end.timestamp < present_timestamp))) {
+    result.warnings.push_back(end_status);
+  }
   context.set_until_wall_time(until ? moment : end.wall_time);
   // The timestamps usually follow the wall clocks. The first pass over the log shows if they did.
   context.set_until_timestamp(until ? std::clamp(moment, position.end_timestamp(), end.timestamp)

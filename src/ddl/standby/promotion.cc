@@ -7,6 +7,7 @@
 #include "archive/settings.h"
 #include "base/errors.h"
 #include "ddl/jobs/job.h"
+#include "ddl/migrations/upgrade_failure.h"
 #include "ddl/standby/standby_state.h"
 #include "topology/default_settings.h"
 
@@ -22,8 +23,9 @@ constexpr std::string_view kSourceOnlyKeys[] = {"change_log", "log_archive", "te
 Status RollBackReversibleJobs(topology::CatalogState& state, WallTime now) {
   CatalogSnapshot snapshot;
   TL_ASSIGN_OR_RETURN(snapshot.jobs, DecodeJobs(state));
-  for (const auto& [id, job] : snapshot.jobs) {
+  for (auto [id, job] : snapshot.jobs) {
     if (!IsReversible(job)) continue;
+    RemoveUpgradeFailures(job);
     TL_ASSIGN_OR_RETURN(snapshot.catalog, catalog::Catalog::Decode(state, snapshot.catalog.get()));
     catalog::CatalogEditor editor(*snapshot.catalog);
     TL_RETURN_IF_ERROR(

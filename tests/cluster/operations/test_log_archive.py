@@ -2,6 +2,7 @@
 
 import random
 import re
+import shutil
 import signal
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ from tests.cluster.harness import (
     wait_until,
     write_with_retries,
 )
-from tests.cluster.operations.test_backup import get_error
+from tests.cluster.operations.test_backup import get_error, share_backup_directory
 from tests.cluster.s3_server import ACCESS_KEY, BUCKET, SECRET_KEY
 from tests.cluster.schema.test_schema_changes import LOAD_OPTIONS
 from tests.faults.heavy_clients import measure_peak_memory
@@ -134,6 +135,47 @@ def test_directory_archive_undoes_a_wrong_delete(start_cluster):
         query(connection, "DELETE FROM t")
         query(connection, f"RESTORE TABLE t AS earlier FROM 'base' UNTIL '{time}'")
         assert query(connection, "SELECT COUNT(*) FROM earlier") == [(1 << 12,)]
+
+
+def test_archive_ends_when_all_nodes_return_to_older_disks(start_cluster):
+    def insert_rows(connection, ids):
+        for row_id in ids:
+            query(connection, f"INSERT INTO d.t VALUES ({row_id})")
+
+    def restart_nodes(change_disk):
+        names = ("aggregator-0", "leaf-0", "leaf-1")
+        for name in names:
+            cluster.kill_node(name)
+        for name in names:
+            change_disk(cluster.directory / name, cluster.directory / f"{name}.image")
+        cluster.start()
+        cluster.wait_until_redundant()
+
+    def restore_disk(directory, image):
+        shutil.rmtree(directory)
+        image.rename(directory)
+
+    def has_ended():
+        query(connection, "SHOW LOG ARCHIVE")
+        return "Set log_archive to a new location" in str(query(connection, "SHOW WARNINGS"))
+
+    cluster = start_cluster(aggregators=1, threads=1, leaves=2, partitions=1)
+    share_backup_directory(cluster)
+    with cluster.connect() as connection:
+        query(connection, "SET GLOBAL log_archive = 'log'")
+        query(connection, "CREATE DATABASE d")
+        query(connection, "CREATE TABLE d.t (id INT PRIMARY KEY)")
+        query(connection, "BACKUP DATABASE d TO 'base'")
+    restart_nodes(lambda directory, image: shutil.copytree(directory, image, symlinks=True))
+    with cluster.connect() as connection:
+        insert_rows(connection, range(20))
+        last_time = wait_until_archived(connection)
+    restart_nodes(restore_disk)
+    with cluster.connect() as connection:
+        insert_rows(connection, range(100, 200))
+        wait_until(has_ended, "the end of the archive")
+        query(connection, f"RESTORE DATABASE former FROM 'base' UNTIL '{last_time}'")
+        assert query(connection, "SELECT COUNT(*), MAX(id) FROM former.t") == [(20, 19)]
 
 
 def test_deleted_object_is_listed_as_a_gap(start_cluster):

@@ -134,3 +134,24 @@ def test_backup_and_restore_repeat_requests_after_transient_replies(
                 query(connection, f"BACKUP DATABASE shop TO 's3://{BUCKET}/aborted'")
     assert not any(failures.values())
     assert request_counts["completion"] == 2
+
+
+def test_backup_that_succeeds_has_a_readable_manifest(s3_server, start_cluster, monkeypatch):
+    put_replies = [make_error_reply(200, "InternalError")]
+
+    def create_reply(request, forward_request):
+        if request.command == "PUT" and request.path.endswith("/base/manifest") and put_replies:
+            return put_replies.pop()
+        status, headers, body = forward_request()
+        is_cut = request.command == "GET" and request.path.endswith("/cut/manifest.tmp")
+        return status, headers, body[:-1] if is_cut else body
+
+    with run_proxy(monkeypatch, create_reply):
+        cluster = start_cluster(aggregators=1, leaves=2, partitions=1)
+        with cluster.connect() as connection:
+            query(connection, "CREATE DATABASE shop")
+            query(connection, f"BACKUP DATABASE shop TO 's3://{BUCKET}/base'")
+            query(connection, f"RESTORE DATABASE copy FROM 's3://{BUCKET}/base'")
+            with pytest.raises(pymysql.MySQLError, match="manifest fails its checksum"):
+                query(connection, f"BACKUP DATABASE shop TO 's3://{BUCKET}/cut'")
+    assert not put_replies

@@ -452,6 +452,36 @@ TEST_F(PointInTimeRestoreTest, BackupsBelowTheArchiveDoNotExpire) {
   }
 }
 
+TEST_F(PointInTimeRestoreTest, OldReleaseCanReadOnlyTheBackupsBeforeFinalization) {
+  StartArchivedCluster({.leaf_count = 2, .cluster_version = cluster_version::kBaseline});
+  BackUp("before");
+  Execute("FINALIZE UPGRADE");
+  BackUp("after");
+  const auto read_as_old_release = [this](std::string_view name) {
+    const uint32_t version =
+        GetFormatVersion(StoredFormat::kBackupManifest, cluster_version::kBaseline);
+    return io::ReadCheckedFile(*bucket_, fmt::format("bucket/{}/manifest", name), version).status();
+  };
+  EXPECT_EQ(read_as_old_release("before"), OkStatus());
+  EXPECT_TRUE(HasErrorCode(read_as_old_release("after"), errors::kUnsupported));
+  Execute("RESTORE DATABASE first FROM 's3://bucket/before'");
+  Execute("RESTORE DATABASE second FROM 's3://bucket/after'");
+}
+
+TEST_F(PointInTimeRestoreTest, TwoClustersCannotBothActivateOneArchive) {
+  StartSmallCluster();
+  const std::string mark_path = "bucket/shared/archive";
+  // Another cluster marks the location after this one has found it empty.
+  bucket_->SetRequestHandler([&, is_first = true](const std::string& path) mutable {
+    const bool is_file = path.starts_with("bucket/shared/") && !path.ends_with('/');
+    if (!is_file || !std::exchange(is_first, false)) return OkStatus();
+    return io::WriteCheckedFile(bucket_->disk(), mark_path, 1, "42");
+  });
+  EXPECT_THAT(Query("SET GLOBAL log_archive = 's3://bucket/shared'"), HasSubstr("neither empty"));
+  bucket_->SetRequestHandler(nullptr);
+  EXPECT_EQ(io::ReadCheckedFile(*bucket_, mark_path, 1).value_or(""), "42");
+}
+
 TEST_F(PointInTimeRestoreTest, ExpiredObjectsAreDeleted) {
   StartSmallCluster();
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");

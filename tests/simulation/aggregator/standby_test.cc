@@ -12,6 +12,7 @@
 #include "ddl/jobs/job.h"
 #include "ddl/standby/standby_state.h"
 #include "tests/simulation/aggregator/log_archive_fixture.h"
+#include "topology/partition_rules.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -278,6 +279,60 @@ TEST_F(StandbyTest, PromotionGrantsNoLocalAccountWithTheNameOfARole) {
   Execute("PROMOTE STANDBY");
   EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("`staff`@`%` is not granted to `clerk`@`%`"));
   EXPECT_EQ(Query("SELECT from_user FROM mysql.role_edges"), "kept");
+}
+
+TEST_F(StandbyTest, PromotionRepeatsAnUpgradeJobThatItHasRolledBack) {
+  options_.cluster_version = cluster_version::kSafetyFixes - 1;
+  StartSource();
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a INT AS (id + 1))");
+  Execute("INSERT INTO t (id) VALUES (1)");
+  // The job waits for this transaction.
+  const std::unique_ptr<TestClient> writer = Connect(1);
+  ASSERT_EQ(writer->Query("BEGIN"), "OK");
+  ASSERT_THAT(writer->Query("DELETE FROM t"), StartsWith("OK"));
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(6s);
+  constexpr std::string_view kStates =
+      "SELECT state FROM information_schema.schema_jobs WHERE operation LIKE 'UPGRADE%' ORDER BY 1";
+  ASSERT_EQ(Query(kStates), "running");
+  options_.cluster_version = cluster_version::kSafetyFixes;
+  SwitchToNewStandby();
+  PromoteStandby();
+  cluster_->RunFor(20s);
+  EXPECT_EQ(Query(kStates), "failed;succeeded");
+}
+
+TEST_F(StandbyTest, LastRecoveryPointOutlastsTheExpiryPeriod) {
+  options_.leaf_count = 4;
+  StartSource();
+  Execute("SET GLOBAL log_archive_expire_seconds = 20");
+  CreateBank();
+  SwitchToNewStandby();
+  RunBothClusters(5s);
+  SwitchCluster();
+  // The primary of partition 0 deletes the expired files.
+  for (int i = 0; i < options_.leaf_count; ++i) {
+    simulation::SimulatedNode& leaf = cluster_->GetLeaf(i);
+    if (topology::FindCopy(GetState().partitions(0), leaf.id()) == nullptr) leaf.Kill();
+  }
+  RunBothClusters(45s);
+  SwitchCluster();
+  PromoteStandby();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM accounts"), "4");
+}
+
+TEST_F(StandbyTest, LostRecoveryPointIsReportedAndReplaced) {
+  StartSource();
+  CreateBank();
+  SwitchToNewStandby();
+  RunBothClusters(40s);
+  const std::vector<std::string> paths = ListArchiveFiles("/points/");
+  for (size_t i = 0; i + 4 < paths.size(); ++i)
+    ASSERT_EQ(bucket_->RemoveFile(paths[i]), OkStatus());
+  EXPECT_THAT(Query("SHOW STANDBY STATUS"), HasSubstr("unreadable file points/"));
+  RunBothClusters(8s);
+  PromoteStandby();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM accounts"), "4");
 }
 
 TEST_F(StandbyTest, StopsAtAGapUntilTheArchiveHasNewBaseCopies) {
