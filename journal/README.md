@@ -162,7 +162,9 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: archive
 
 - [A partition that moved could leave a gap in the log archive](bugs/fixed/archive/archive-gap-after-move.md)
+- [The archive joined two histories after all nodes returned to older disks](bugs/fixed/archive/archive-joins-two-histories.md)
 - [Starting the log archive waited 81 s for a silent store](bugs/fixed/archive/archive-start-waits-for-silent-store.md)
+- [A backup succeeded with an unreadable manifest](bugs/fixed/archive/backup-with-unreadable-manifest.md)
 - [One leaf's wall clock deleted the archive](bugs/fixed/archive/clock-jump-deletes-archive.md)
 - [One damaged old object stopped the archive](bugs/fixed/archive/damaged-last-object.md)
 - [An object that the store lost was not listed as a gap](bugs/fixed/archive/deleted-archive-object.md)
@@ -173,6 +175,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A gap without a failed request renewed no base copy](bugs/fixed/archive/gap-keeps-base-copy.md)
 - [With many streams, a failover stopped the archive and restores timed out](bugs/fixed/archive/inventory-of-many-streams.md)
 - [The end of the archive could not be restored while the cluster clock ran](bugs/fixed/archive/listed-end-is-refused.md)
+- [Release 0.4.0 restored the backups of a finalized cluster](bugs/fixed/archive/old-release-restores-newer-backup.md)
+- [A promotion cancelled an upgrade job for good](bugs/fixed/archive/promotion-cancels-upgrade-job.md)
 - [A promoted standby lacked three global variables of its source](bugs/fixed/archive/promotion-drops-global-variables.md)
 - [PROMOTE STANDBY failed with an error that had ended](bugs/fixed/archive/promotion-fails-with-stale-error.md)
 - [A promotion gave an account the privileges of a local account](bugs/fixed/archive/promotion-links-roles-by-name.md)
@@ -180,8 +184,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [RESTORE ... UNTIL kept every schema change in memory](bugs/fixed/archive/restore-keeps-all-schema-changes.md)
 - [RESTORE ... UNTIL restored another moment after a step of a wall clock](bugs/fixed/archive/restore-until-after-clock-step.md)
 - [A rotation of the source's secret broke the logins of its standby without a report](bugs/fixed/archive/rotation-breaks-standby-logins.md)
+- [The documented rotation of the secret locked out a standby's own accounts](bugs/fixed/archive/rotation-locks-out-standby-accounts.md)
 - [A stalled standby showed no error](bugs/fixed/archive/stalled-standby-has-no-error.md)
+- [A standby could not be promoted without its recovery point](bugs/fixed/archive/standby-loses-its-recovery-point.md)
 - [A standby stopped advancing at large rows](bugs/fixed/archive/standby-stalls-at-large-rows.md)
+- [Two clusters could both activate one archive location](bugs/fixed/archive/two-clusters-share-archive.md)
 - [RESTORE ... UNTIL failed for the unknown outcome of any schema change](bugs/fixed/archive/unknown-outcome-fails-restore.md)
 - [A remount of the archive's directory lost objects](bugs/fixed/archive/unmounted-directory.md)
 - [RESTORE ... UNTIL omitted a schema change from an outage of the store](bugs/fixed/archive/until-omits-schema-change.md)
