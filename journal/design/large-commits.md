@@ -41,6 +41,9 @@ do for any commit whose record is in flight. Writers wait for the locks.
 The price is that the rows enter the row store twice, and that a single-partition commit is logged twice.
 So staging starts at 8 MiB per shard and commit, above the batches of dumps and loads.
 
+## Disk space
+A decided commit cannot fail, so a large one [claims its space](../bugs/fixed/storage/large-commits-fill-disk.md) before its decision.
+
 ## Remaining steps that grow with a branch
 Releasing its locks, undoing one of several statements, and reading it back after a failover are each one
 step of the loop. The limit of 131,072 keys per partition bounds them.

@@ -339,6 +339,11 @@ void ShardReplicator::HandleTick() {
   if (durable_frame > durable_frame_at_tick_ || durable_frame >= last_frame_at_tick_) {
     progress_.is_write_stalled = context_.store->IsWriteStalled();
     progress_.store_error = store_error;
+    // The primaries then refuse writes, which a partner with space could take.
+    if (store_error.ok() && context_.store->IsDiskReserveLow()) {
+      progress_.store_error = MakeError(
+          errors::kDiskFull, "No space left on device: half of the reserve for the log is used");
+    }
     context_.control->ReportShardProgress(std::exchange(progress_, {}));
   }
   durable_frame_at_tick_ = durable_frame;
@@ -521,6 +526,10 @@ bool ShardReplicator::IsCheckpointDue() const {
   constexpr uint64_t kLogBytesPerLargeValueByte = 3;
   const uint64_t replay_size = log_writer_->GetReplaySize();
   uint64_t max_replay_size = context_.options.checkpoint_log_size;
+  // The log must not outgrow the disk's reserve, nor must the rows that a restart writes again.
+  const uint64_t short_replay_size = 2 * context_.options.max_segment_size;
+  if (replay_size >= short_replay_size && context_.store->IsDiskNearlyFull())
+    max_replay_size = std::min(max_replay_size, short_replay_size);
   if (replay_size < max_replay_size) return false;
   for (const auto& [id, copy] : copies_) {
     for (const auto& [key, value] : context_.store->GetMetadata(id)) {

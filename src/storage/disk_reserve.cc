@@ -56,8 +56,11 @@ class ReserveCheckingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
 class ReservingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  ReservingFileSystem(const std::shared_ptr<rocksdb::FileSystem>& base, uint64_t reserved_size)
-      : FileSystemWrapper(base), reserved_size_(reserved_size) {}
+  ReservingFileSystem(const std::shared_ptr<rocksdb::FileSystem>& base, uint64_t reserved_size,
+                      ClaimedDiskSize claimed_size)
+      : FileSystemWrapper(base),
+        reserved_size_(reserved_size),
+        claimed_size_(std::move(claimed_size)) {}
 
   const char* Name() const override { return "ReservingFileSystem"; }
 
@@ -85,22 +88,24 @@ class ReservingFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus GetFreeSpace(const std::string& path, const IOOptions& options, uint64_t* free_size,
                         IODebugContext* context) override {
     IOStatus status = target()->GetFreeSpace(path, options, free_size, context);
-    if (status.ok()) *free_size -= std::min(*free_size, reserved_size_.load());
+    if (status.ok()) *free_size -= std::min(*free_size, reserved_size_ + *claimed_size_);
     return status;
   }
 
  private:
   std::mutex reduction_mutex_;
   std::atomic<uint64_t> reserved_size_;
+  const ClaimedDiskSize claimed_size_;
   std::atomic<uint64_t> unchecked_size_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<rocksdb::Env> CreateEnvironmentWithReserve(rocksdb::Env* base,
-                                                           uint64_t reserved_size) {
-  return rocksdb::NewCompositeEnv(
-      std::make_shared<ReservingFileSystem>(base->GetFileSystem(), reserved_size));
+                                                           uint64_t reserved_size,
+                                                           ClaimedDiskSize claimed_size) {
+  return rocksdb::NewCompositeEnv(std::make_shared<ReservingFileSystem>(
+      base->GetFileSystem(), reserved_size, std::move(claimed_size)));
 }
 
 void RunWithReducedReserve(rocksdb::Env& environment, const std::string& path,

@@ -18,6 +18,7 @@
 #include "base/key_range.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "storage/disk_claim.h"
 #include "storage/metadata.h"
 
 namespace twinleaf::io {
@@ -157,8 +158,12 @@ class RowStore : public RowReader {
   // Returns why compactions fail, as when the disk has no room for one.
   virtual Status GetBackgroundError() const = 0;
 
-  // Returns whether the disk has only the space that is reserved for the log and for flushes.
+  // Returns whether the disk has only the space that is claimed, or reserved for the log and for
+  // flushes.
   virtual bool IsDiskNearlyFull() const = 0;
+  // Returns whether the log and the flushes have used half of that reserve.
+  virtual bool IsDiskReserveLow() const = 0;
+  virtual const ClaimedDiskSize& GetClaimedDiskSize() const = 0;
 
   // Return the bytes of the store's files, and those by which they can grow on their disk.
   virtual uint64_t GetStoredSize() const = 0;

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_STORAGE_STORE_FACTORY_H_
 #define TWINLEAF_STORAGE_STORE_FACTORY_H_
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -24,6 +25,7 @@ struct StoreSizes {
   size_t block_cache_size;
   // The disk space that only the log and flushes may use, because their failure stops the node.
   size_t reserved_disk_size;
+  ClaimedDiskSize claimed_disk_size = MakeClaimedDiskSize();
 };
 
 // Opens the row stores of one leaf, one per shard, with one engine. Thread-safe.
@@ -60,15 +62,21 @@ class StoreFactory {
 // Ends the name of the directory that will replace a damaged store.
 inline constexpr char kSalvageSuffix[] = ".salvaged";
 
-// Implements RowStore::IsDiskNearlyFull(), which every write calls, with few system calls.
+// Implements RowStore::IsDiskNearlyFull() or IsDiskReserveLow(), which many writes call, with few
+// system calls.
 class FreeSpaceChecker {
  public:
-  // `get_free_size` returns the free bytes beyond the reserve.
+  // `get_free_size` returns the free bytes beyond the threshold.
   bool IsNearlyFull(MonotonicTime now, absl::FunctionRef<StatusOr<uint64_t>()> get_free_size);
 
  private:
   MonotonicTime next_check_time_;
 };
+
+// Returns the free bytes beyond the level at which RowStore::IsDiskReserveLow() becomes true.
+inline uint64_t SubtractHalfReserve(uint64_t free_size, uint64_t reserved_size) {
+  return free_size - std::min(free_size, reserved_size / 2);
+}
 
 }  // namespace twinleaf::storage
 

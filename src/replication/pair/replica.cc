@@ -7,6 +7,14 @@
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
+namespace {
+
+// A catch-up would then end in a failed write, after which the leaf cannot start.
+bool LacksSpaceToCatchUp(const ShardContext& context, const topology::Copy& copy) {
+  return !copy.in_sync() && context.store->IsDiskReserveLow();
+}
+
+}  // namespace
 
 Replica::Replica(ShardContext* context, CopyState* copy)
     : context_(context),
@@ -97,7 +105,9 @@ void Replica::HandleProbe(const PartitionMessage& section) {
     witness_replay_.emplace(context_, &log_);
     context_->schedule_advance();
   }
-  needs_probe_ = !CanOpenSession();
+  // A primary can also need the reply to verify or repair its own copy.
+  needs_probe_ = !CanOpenSession() || (LacksSpaceToCatchUp(*context_, GetOwnCopy()) &&
+                                       !probe.is_corrupt() && !probe.has_unverified_end());
   if (needs_probe_) return;
   has_replayed_witness_log_ = false;
   session_ = section.session;
@@ -143,6 +153,7 @@ bool Replica::HandleRecord(const PartitionMessage& section) {
   const bool is_lazy = section.kind == PartitionMessage::Kind::kLazyRecord;
   if (is_lazy || section.kind == PartitionMessage::Kind::kRecord) {
     if (lsn != matched_lsn_ + 1 || !log_.CanAppend(section.position, section.payload)) return false;
+    if (LacksSpaceToCatchUp(*context_, GetOwnCopy())) return false;
     log_.Append(section.position, section.payload, *context_->log_writer,
                 is_lazy ? Urgency::kLazy : Urgency::kImmediate);
   } else if (lsn > log_.last().lsn) {
@@ -204,7 +215,7 @@ void Replica::Advance() {
   if (is_stopped_) return;
   if (copy_->is_corrupt && !GetOwnCopy().in_sync() && !has_requested_snapshot_) CloseSession();
   AdvanceWitnessReplay();
-  if (needs_probe_ && CanOpenSession()) {
+  if (needs_probe_ && CanOpenSession() && !LacksSpaceToCatchUp(*context_, GetOwnCopy())) {
     needs_probe_ = false;
     peer_->Send({PartitionMessage::Kind::kClose, log_.id()});
   }

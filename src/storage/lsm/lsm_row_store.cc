@@ -128,6 +128,17 @@ class LsmRowStore final : public CheckpointingRowStore {
     return space_checker_.IsNearlyFull(environment_.clock->GetMonotonicTime(),
                                        [this] { return tree_->directory().GetUnreservedSize(); });
   }
+  bool IsDiskReserveLow() const override {
+    return reserve_checker_.IsNearlyFull(
+        environment_.clock->GetMonotonicTime(), [this]() -> StatusOr<uint64_t> {
+          const TableDirectory& directory = tree_->directory();
+          TL_ASSIGN_OR_RETURN(const uint64_t size, directory.disk().GetFreeSize(directory.path()));
+          return SubtractHalfReserve(size, directory.reserved_size());
+        });
+  }
+  const ClaimedDiskSize& GetClaimedDiskSize() const override {
+    return tree_->directory().claimed_size();
+  }
   uint64_t GetStoredSize() const override { return tree_->stored_size(); }
   uint64_t GetFreeDiskSize() const override {
     return tree_->directory().GetUnreservedSize().value_or(0);
@@ -212,6 +223,7 @@ class LsmRowStore final : public CheckpointingRowStore {
   io::Timer flush_timer_;
   MonotonicTime flush_time_;
   mutable FreeSpaceChecker space_checker_;
+  mutable FreeSpaceChecker reserve_checker_;
 };
 
 }  // namespace
@@ -241,7 +253,8 @@ StatusOr<std::unique_ptr<RowStore>> LsmStoreFactory::OpenIntactStore(
                                   .workers = environment.workers,
                                   .memtable_size = sizes_.write_buffer_size,
                                   .index_cache = index_cache_,
-                                  .reserved_disk_size = sizes_.reserved_disk_size});
+                                  .reserved_disk_size = sizes_.reserved_disk_size,
+                                  .claimed_disk_size = sizes_.claimed_disk_size});
   TL_RETURN_IF_ERROR(tree->Open());
   auto store = std::make_unique<LsmRowStore>(std::move(tree), environment, sizes_.row_cache_size);
   TL_RETURN_IF_ERROR(store->RestoreStates());

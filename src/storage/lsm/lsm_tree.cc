@@ -47,7 +47,8 @@ Status LsmTree::PrepareDirectory(io::TableDisk& disk, const std::string& path) {
 LsmTree::LsmTree(const std::string& path, const Options& options)
     : memtable_size_(options.memtable_size),
       block_pool_(kReservedMemtableCount * memtable_size_, options.workers),
-      directory_(options.disk, path, options.index_cache, options.reserved_disk_size),
+      directory_(options.disk, path, options.index_cache, options.reserved_disk_size,
+                 options.claimed_disk_size),
       layer_(std::make_shared<WriteLayer>(memtable_size_, &block_pool_)),
       version_(std::make_shared<TreeVersion>(TreeVersion{{layer_}})),
       editor_(&directory_, /*min_level_size=*/memtable_size_,

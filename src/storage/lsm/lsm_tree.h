@@ -35,6 +35,7 @@ class LsmTree {
     size_t memtable_size = 0;
     std::shared_ptr<IndexCache> index_cache;
     uint64_t reserved_disk_size = 0;  // See StoreSizes.
+    ClaimedDiskSize claimed_disk_size = MakeClaimedDiskSize();
   };
 
   // Creates the directory and an empty tree, unless `path` has one. Blocks.

@@ -12,7 +12,7 @@ std::string TableDirectory::GetTableName(uint64_t number) {
 
 StatusOr<uint64_t> TableDirectory::GetUnreservedSize() const {
   TL_ASSIGN_OR_RETURN(const uint64_t free_size, disk_.GetFreeSize(path_));
-  return free_size - std::min(free_size, reserved_size_);
+  return free_size - std::min(free_size, reserved_size_ + *claimed_size_);
 }
 
 StatusOr<TablePointer> TableDirectory::OpenTable(uint64_t number) {

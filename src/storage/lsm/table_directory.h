@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "io/linux/thread_pool.h"
+#include "storage/disk_claim.h"
 #include "storage/lsm/table.h"
 
 namespace twinleaf::storage {
@@ -16,13 +17,14 @@ namespace twinleaf::storage {
 // deleted on its thread, so an event loop may drop the last reference. Thread-safe.
 class TableDirectory {
  public:
-  // `disk` must outlive this object. See StoreSizes for `reserved_size`.
+  // `disk` must outlive this object. See StoreSizes for the two sizes.
   TableDirectory(io::TableDisk* disk, std::string path, std::shared_ptr<IndexCache> cache,
-                 uint64_t reserved_size = 0)
+                 uint64_t reserved_size = 0, ClaimedDiskSize claimed_size = MakeClaimedDiskSize())
       : disk_(*disk),
         path_(std::move(path)),
         cache_(std::move(cache)),
-        reserved_size_(reserved_size) {
+        reserved_size_(reserved_size),
+        claimed_size_(std::move(claimed_size)) {
     // Starts the thread now, so that it does not inherit the priority of a scan.
     deletion_thread_.Submit([] {});
   }
@@ -37,11 +39,12 @@ class TableDirectory {
   // Blocks. The existing tables must be opened before any number is allocated.
   StatusOr<TablePointer> OpenTable(uint64_t number);
 
-  // Returns the free bytes of the disk beyond the reserve. Blocks.
+  // Returns the free bytes of the disk beyond the reserve and the claims. Blocks.
   StatusOr<uint64_t> GetUnreservedSize() const;
 
   io::TableDisk& disk() const { return disk_; }
   uint64_t reserved_size() const { return reserved_size_; }
+  const ClaimedDiskSize& claimed_size() const { return claimed_size_; }
   const std::string& path() const { return path_; }
 
  private:
@@ -49,6 +52,7 @@ class TableDirectory {
   const std::string path_;
   const std::shared_ptr<IndexCache> cache_;
   const uint64_t reserved_size_;
+  const ClaimedDiskSize claimed_size_;
   std::atomic<uint64_t> last_number_ = 0;
   io::ThreadPool deletion_thread_{1, "table-deletion"};
 };

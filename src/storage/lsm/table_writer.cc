@@ -162,7 +162,7 @@ StatusOr<size_t> TableWriter::AppendBlock(std::string_view payload, size_t uncom
 Status TableWriter::WriteBytes(std::string_view bytes) {
   if (options_.reserved_size > 0) {
     TL_ASSIGN_OR_RETURN(const uint64_t free_size, directory_.disk().GetFreeSize(directory_.path()));
-    if (free_size < options_.reserved_size + bytes.size()) {
+    if (free_size < options_.reserved_size + *directory_.claimed_size() + bytes.size()) {
       return MakeError(errors::kDiskFull,
                        "No space left on device: {} needs space that is reserved for the log",
                        path_);

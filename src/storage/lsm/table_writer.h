@@ -16,7 +16,8 @@ inline constexpr size_t kLastFilterBitsPerKey = 5;
 
 struct TableOptions {
   size_t filter_bits_per_key = kUpperFilterBitsPerKey;
-  // A write that would leave fewer bytes free on the disk fails with errors::kDiskFull.
+  // Unless it is zero, a write that would leave fewer unclaimed bytes free on the disk fails with
+  // errors::kDiskFull.
   uint64_t reserved_size = 0;
 };
 

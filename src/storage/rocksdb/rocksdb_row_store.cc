@@ -42,8 +42,9 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   RocksDbRowStore(std::shared_ptr<rocksdb::Env> file_environment,
                   std::unique_ptr<rocksdb::DB> database, CompactionMonitor* compaction_monitor,
                   std::string load_directory, const io::Environment& environment,
-                  size_t cache_capacity)
-      : file_environment_(std::move(file_environment)),
+                  const StoreSizes& sizes)
+      : sizes_(sizes),
+        file_environment_(std::move(file_environment)),
         database_(std::move(database)),
         compaction_monitor_(*compaction_monitor),
         load_directory_(std::move(load_directory)),
@@ -53,7 +54,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
             [this] {
               return std::make_unique<RocksDbReader>(database_.get(), database_->GetSnapshot());
             },
-            [this] { return WriteStagedMutations(); }, environment, cache_capacity),
+            [this] { return WriteStagedMutations(); }, environment, sizes.row_cache_size),
         ingester_(database_.get(), load_directory_ + "/run-", environment.loop),
         reclaimer_(database_.get()) {
     write_options_.disableWAL = true;
@@ -165,6 +166,18 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     });
   }
 
+  bool IsDiskReserveLow() const override {
+    return reserve_checker_.IsNearlyFull(
+        environment_.clock->GetMonotonicTime(), [this]() -> StatusOr<uint64_t> {
+          uint64_t size = 0;
+          TL_RETURN_IF_ERROR(
+              ConvertStatus(GetTableFileEnvironment()->GetFreeSpace(load_directory_, &size)));
+          return SubtractHalfReserve(size, sizes_.reserved_disk_size);
+        });
+  }
+
+  const ClaimedDiskSize& GetClaimedDiskSize() const override { return sizes_.claimed_disk_size; }
+
  private:
   uint64_t CountImmutableMemtables() const {
     const MonotonicTime now = environment_.clock->GetMonotonicTime();
@@ -251,6 +264,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         });
   }
 
+  const StoreSizes sizes_;
   const std::shared_ptr<rocksdb::Env> file_environment_;
   const std::unique_ptr<rocksdb::DB> database_;
   CompactionMonitor& compaction_monitor_;  // The database owns it.
@@ -267,6 +281,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   uint64_t loader_count_ = 0;
   mutable MonotonicTime next_stall_check_time_;
   mutable FreeSpaceChecker space_checker_;
+  mutable FreeSpaceChecker reserve_checker_;
   mutable uint64_t immutable_count_ = 0;
 };
 
@@ -308,8 +323,8 @@ Status RaiseSequenceNumberAboveZero(rocksdb::DB& database) {
 RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count)
     : sizes_(memory_limit, shard_count, kMaxWriteBufferCount),
       block_cache_(CreateBlockCache(sizes_.block_cache_size)),
-      file_environment_(
-          CreateEnvironmentWithReserve(GetTableFileEnvironment(), sizes_.reserved_disk_size)) {}
+      file_environment_(CreateEnvironmentWithReserve(
+          GetTableFileEnvironment(), sizes_.reserved_disk_size, sizes_.claimed_disk_size)) {}
 
 StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenIntactStore(
     const std::string& directory, const io::Environment& environment) const {
@@ -324,7 +339,7 @@ StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenIntactStore(
   TL_RETURN_IF_ERROR(RecoverLoadDirectory(*database, *environment.disk, load_directory));
   auto store = std::make_unique<RocksDbRowStore>(file_environment_, std::move(database),
                                                  compaction_monitor.get(), load_directory,
-                                                 environment, sizes_.row_cache_size);
+                                                 environment, sizes_);
   TL_RETURN_IF_ERROR(store->RestoreStates());
   return store;
 }

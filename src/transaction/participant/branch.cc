@@ -223,6 +223,7 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
       sets.back()->state() == WriteSet::State::kPending && HasUnwrittenLocks(branch)) {
     branch.partition->locks().set_early_release_lsn(sets.back()->lsn);
   }
+  branch.disk_claim = nullptr;
   branch.partition->escrow().ReleaseAll(branch.escrow);
   branch.partition->locks().ReleaseAll(branch);
   TL_CHECK(total_memory_size_ >= branch.memory_size);

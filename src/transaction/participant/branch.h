@@ -139,6 +139,7 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   bool is_staged = false;
   std::shared_ptr<WriteSet> staged_set;
   uint64_t staged_part_count = 0;
+  std::unique_ptr<storage::DiskClaim> disk_claim;  // See AdmitCommit().
   uint64_t applied_part_count = 0;
 
   // While it is prepared.

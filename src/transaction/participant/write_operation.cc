@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "transaction/participant/commit/commit_space.h"
 #include "transaction/participant/versions/write_conflicts.h"
 
 namespace twinleaf::transaction {
@@ -192,6 +193,7 @@ Status WriteAndCommitOperation::ExecuteTarget(TargetState& target) {
   Branch& branch = *target.branch;
   Status status = RunProgram(target);
   if (branch.is_decided()) return status;
+  if (status.ok()) status = AdmitCommit(shard_, {&target.branch, 1});
   if (branch.size > shard_.options.max_unstaged_size && status.ok() && branch.HasWrites())
       [[unlikely]] {
     branch.SetState(Branch::State::kPreparePending);

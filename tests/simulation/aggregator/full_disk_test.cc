@@ -1,8 +1,10 @@
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <string>
 
 #include "tests/simulation/aggregator/cluster_fixture.h"
+#include "topology/partition_rules.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -34,6 +36,91 @@ TEST_F(FullDiskTest, SchemaChangeFailsBeforeItTakesTheReserve) {
   Execute("ALTER TABLE t MODIFY a INT NOT NULL");
   Execute("ALTER TABLE t DROP a");
   EXPECT_EQ(Query("SELECT * FROM t"), "1");
+}
+
+TEST_F(FullDiskTest, LargeCommitsClaimTheirSpaceTogether) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMTEXT)");
+  for (simulation::SimulatedNode* leaf : cluster_->leaves())
+    leaf->disk().SetUnreservedSize(8 << 20);
+  // Each partition gets less than that space, and each leaf more.
+  std::string rows = "(0, '')";
+  for (int id = 1; id <= 200; ++id) rows += fmt::format(", ({}, REPEAT('x', 100000))", id);
+  EXPECT_THAT(Query("INSERT INTO t VALUES " + rows), testing::StartsWith("ERROR 1114"));
+  EXPECT_THAT(Query("INSERT INTO t VALUES (1, REPEAT('x', 7000000))"),
+              testing::StartsWith("ERROR 1114"));
+  // Refused and finished commits release their claims.
+  for (int id = 1; id <= 8; ++id)
+    Execute(fmt::format("INSERT INTO t VALUES ({}, REPEAT('x', 3000000))", id));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "8");
+}
+
+TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveOnlyDeletes) {
+  StartSqlCluster({});
+  for (const char* table : {"t", "truncated", "dropped"}) {
+    Execute(fmt::format("CREATE TABLE {} (id INT PRIMARY KEY, a INT, KEY (a))", table));
+    Execute(fmt::format("INSERT INTO {} VALUES (1, 1), (2, 2)", table));
+  }
+  for (simulation::SimulatedNode* leaf : cluster_->leaves()) {
+    leaf->disk().SetNearlyFull(true);
+    leaf->disk().SetReserveLow(true);
+  }
+  for (const char* sql : {"INSERT INTO t VALUES (3, 3)", "UPDATE t SET a = 5"})
+    EXPECT_THAT(Query(sql), testing::StartsWith("ERROR 1213: No space left on device"));
+  Execute("DELETE FROM t WHERE id = 1");
+  Execute("TRUNCATE truncated");
+  Execute("DROP TABLE dropped");
+  EXPECT_EQ(Query("SELECT a FROM t"), "2");
+  for (simulation::SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetReserveLow(false);
+  Execute("INSERT INTO t VALUES (3, 3)");
+}
+
+TEST_F(FullDiskTest, LeafWithoutHalfOfItsReserveHandsOverAndDoesNotCatchUp) {
+  StartSqlCluster({.leaf_count = 2});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  simulation::SimulatedNode& leaf = cluster_->GetLeaf(0);
+  const auto count_current_copies = [&] {
+    return std::ranges::count_if(GetState().partitions(),
+                                 [&](const topology::Partition& partition) {
+                                   return topology::FindCopy(partition, leaf.id())->in_sync();
+                                 });
+  };
+  leaf.disk().SetReserveLow(true);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return count_current_copies() == 0; }));
+  leaf.disk().SetReserveLow(false);
+  ASSERT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+
+  // The partner's error prevents a demotion.
+  cluster_->GetLeaf(1).disk().SetCompactionError(MakeError(errors::kDiskFull, "no space"));
+  leaf.Kill();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return count_current_copies() == 0; }));
+  leaf.disk().SetReserveLow(true);
+  cluster_->StartNode(leaf);
+  cluster_->RunFor(std::chrono::seconds(20));
+  for (int id = 0; id < 20; ++id) Execute(fmt::format("INSERT INTO t VALUES ({})", id));
+  EXPECT_EQ(count_current_copies(), 0);
+  EXPECT_FALSE(cluster_->GetMap().FindNode(leaf.id())->is_degraded());
+  cluster_->GetLeaf(1).disk().SetCompactionError(OkStatus());
+  leaf.disk().SetReserveLow(false);
+  EXPECT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+}
+
+// An expected failure: journal/bugs/open/degraded-leaf-keeps-dropped-table.md.
+TEST_F(FullDiskTest, DegradedLeafKeepsADroppedTable) {
+  StartSqlCluster({.leaf_count = 2});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMTEXT)");
+  for (int id = 1; id <= 20; ++id)
+    Execute(fmt::format("INSERT INTO t VALUES ({}, REPEAT('x', 100000))", id));
+  simulation::SimulatedNode& leaf = cluster_->GetLeaf(0);
+  leaf.disk().SetCompactionError(MakeError(errors::kDiskFull, "the simulated disk is full"));
+  ASSERT_TRUE(
+      cluster_->WaitUntil([&] { return cluster_->GetMap().FindNode(leaf.id())->is_degraded(); }));
+  cluster_->RunFor(std::chrono::seconds(5));
+  Execute("DROP TABLE t");
+  cluster_->RunFor(std::chrono::seconds(60));
+  const auto rows = leaf.disk().OpenFile(leaf.options().agent.data_directory + "/shard-0/rows/rows",
+                                         io::Disk::OpenMode::kExisting);
+  EXPECT_GT(rows.value()->GetSize().value(), 1'000'000);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TESTS_SUPPORT_SIMULATED_IO_SIMULATED_DISK_H_
 #define TWINLEAF_TESTS_SUPPORT_SIMULATED_IO_SIMULATED_DISK_H_
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -68,6 +69,12 @@ class SimulatedDisk final : public io::Disk {
   bool is_compaction_blocked() const { return is_compaction_blocked_; }
   void SetNearlyFull(bool is_nearly_full) { is_nearly_full_ = is_nearly_full; }
   bool is_nearly_full() const { return is_nearly_full_; }
+  // The row stores report this space beyond their reserve, less the claims. Writes do not lower it.
+  void SetUnreservedSize(uint64_t size) { unreserved_size_ = size; }
+  uint64_t GetUnreservedSize() const { return is_nearly_full_ ? 0 : unreserved_size_; }
+  const std::shared_ptr<std::atomic<uint64_t>>& claimed_size() const { return claimed_size_; }
+  void SetReserveLow(bool is_low) { is_reserve_low_ = is_low; }
+  bool is_reserve_low() const { return is_reserve_low_; }
 
   // Simulated row stores finish no stage of a load while this is set.
   void SetIngestionBlocked(bool is_blocked) { is_ingestion_blocked_ = is_blocked; }
@@ -109,6 +116,10 @@ class SimulatedDisk final : public io::Disk {
   Duration read_latency_{};
   bool is_compaction_blocked_ = false;
   bool is_nearly_full_ = false;
+  bool is_reserve_low_ = false;
+  uint64_t unreserved_size_ = UINT64_MAX;
+  const std::shared_ptr<std::atomic<uint64_t>> claimed_size_ =
+      std::make_shared<std::atomic<uint64_t>>(0);
   bool is_ingestion_blocked_ = false;
   Status compaction_error_;
   Status snapshot_error_;

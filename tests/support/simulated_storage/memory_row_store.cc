@@ -177,10 +177,18 @@ class MemoryRowStore final : public CheckpointingRowStore {
     return FindDisk() != nullptr && FindDisk()->is_compaction_blocked();
   }
 
-  bool IsDiskNearlyFull() const override {
-    return FindDisk() != nullptr && FindDisk()->is_nearly_full();
+  bool IsDiskNearlyFull() const override { return GetFreeDiskSize() == 0; }
+  bool IsDiskReserveLow() const override {
+    return FindDisk() != nullptr && FindDisk()->is_reserve_low();
   }
-  uint64_t GetFreeDiskSize() const override { return IsDiskNearlyFull() ? 0 : UINT64_MAX; }
+  uint64_t GetFreeDiskSize() const override {
+    const uint64_t size = FindDisk() != nullptr ? FindDisk()->GetUnreservedSize() : UINT64_MAX;
+    return size - std::min<uint64_t>(size, *GetClaimedDiskSize());
+  }
+  const storage::ClaimedDiskSize& GetClaimedDiskSize() const override {
+    static const storage::ClaimedDiskSize kUnlimitedDiskClaims = storage::MakeClaimedDiskSize();
+    return FindDisk() != nullptr ? FindDisk()->claimed_size() : kUnlimitedDiskClaims;
+  }
 
   Status GetBackgroundError() const override {
     return FindDisk() != nullptr ? FindDisk()->compaction_error() : OkStatus();

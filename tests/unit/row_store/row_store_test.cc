@@ -181,6 +181,7 @@ TEST_P(RowStoreTest, FlushUsesTheDiskReserveAndANewCopyDoesNot) {
   store =
       OpenStore(GetEngine(), /*shard_count=*/1 << 30).value();  // Their reserve exceeds any disk.
   EXPECT_TRUE(store->IsDiskNearlyFull());
+  EXPECT_TRUE(store->IsDiskReserveLow());
   EXPECT_EQ(store->GetFreeDiskSize(), 0);
   Apply(1, MakeLargeRows("old", 100));
   Checkpoint();
@@ -193,6 +194,19 @@ TEST_P(RowStoreTest, FlushUsesTheDiskReserveAndANewCopyDoesNot) {
   loader.reset();
   Reopen();
   EXPECT_EQ(ReadRows(*store, 1).size(), 100);
+}
+
+TEST_P(RowStoreTest, NewCopyDoesNotTakeClaimedSpace) {
+  DiskClaim claim(store->GetClaimedDiskSize());
+  claim.Resize(uint64_t{1} << 60);
+  EXPECT_EQ(store->GetFreeDiskSize(), 0);
+  EXPECT_FALSE(store->IsDiskReserveLow());
+  auto loader = store->CreateLoader(1);
+  Status status = loader->AddRows(MakeLargeRows("new", 1000));
+  if (status.ok()) status = loader->Finish({}, {4, 40});
+  EXPECT_TRUE(HasErrorCode(status, errors::kNoSpaceForCopy)) << status;
+  claim.Resize(0);
+  EXPECT_GT(store->GetFreeDiskSize(), 0);
 }
 
 TEST_P(RowStoreTest, LargeWritesDoNotWaitForCompactionsThatFail) {

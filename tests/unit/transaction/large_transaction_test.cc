@@ -222,6 +222,7 @@ TEST(LargeTransactionTest, IdleTransactionsLeaveRoomForShortOnes) {
   EXPECT_EQ(Describe(client.Run({Put(0, "large", std::string(2 << 20, 'x'))})), "error 1041");
   EXPECT_EQ(Describe(client.Run({Put(0, "a", "1")})), "");
   EXPECT_EQ(Describe(client.Run({Put(0, "b", "1"), Put(1, "b", "1")})), "");
+  cluster.GetHost(ScriptedCluster::GetLeafId(0)).disk().SetNearlyFull(false);
   EXPECT_EQ(Describe(idle.Commit()), "ok");
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "transaction/participant/commit/branch_records.h"
+#include "transaction/participant/commit/commit_space.h"
 #include "transaction/participant/commit/in_doubt_monitor.h"
 
 namespace twinleaf::transaction {
@@ -255,6 +256,7 @@ Status CommitExecutor::ClaimBranches(TransactionId transaction,
                  ? shard_->ResolveCommitDependency(*branch)
                  : MakeUndecidedRowError();
   }
+  if (status.ok()) status = AdmitCommit(*shard_, branches);
   const size_t total_size = SumBranchSizes(branches);
   for (const BranchPointer& branch : branches) {
     if (status.ok() && total_size > shard_->options.max_unstaged_size &&

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/node_memory.h"
 #include "transaction/log/metadata.h"
+#include "transaction/participant/commit/commit_space.h"
 #include "transaction/participant/spill/branch_spiller.h"
 #include "transaction/participant/spill/staged_runs.h"
 
@@ -30,13 +31,6 @@ std::string MakePartKey(TransactionId id, uint64_t part_index) {
   return key;
 }
 
-Status MakeCommitSpaceError(PartitionId partition_id, uint64_t byte_count) {
-  return MakeError(
-      errors::kTemporarySpaceFull,
-      "The leaf of partition {} has no disk space to commit {} bytes of the transaction",
-      partition_id, byte_count);
-}
-
 // Only another copy of the partition can continue.
 void ReportUnreadableWrites(const ShardState& shard, Partition& partition, const Status& status) {
   partition.ReportReadError(status).IgnoreError();
@@ -58,14 +52,13 @@ Status StagedCommitter::StageRuns(Branch& branch) {
   uint64_t byte_count = 0;
   for (const SpilledRun& run : branch.spilled_runs->GetRuns(RunKind::kWrites))
     byte_count += run.byte_count;
+  if (branch.is_decided()) return MakeLostBranchError(partition_id);
+  ClaimCommitSpace(shard_, branch, byte_count);
 
   RunStager stager(branch.spilled_runs, branch.id, shard_.options.staged_part_size);
   StagedValue staged{.has_runs = true};
   while (!stager.is_complete()) {
-    // After the commit, the rows need as much space again.
-    if (shard_.store->IsDiskNearlyFull() || shard_.store->GetFreeDiskSize() < byte_count) {
-      return MakeCommitSpaceError(partition_id, byte_count);
-    }
+    TL_RETURN_IF_ERROR(CheckCommitSpace(shard_, branch));
     std::string record;
     Status status;
     io::RunOnWorker(*shard_.environment.compute_workers,
@@ -118,7 +111,6 @@ Status StagedCommitter::StageBatch(Branch& branch) {
   MemoryReservation copy_memory;
   copy_memory.ForceResize(branch.size);
   std::shared_ptr<WriteSet> write_set;
-  uint64_t total_value_size = 0;
   io::RunOnWorker(
       *shard_.environment.compute_workers,
       [&, writes = std::move(branch.writes), increments = branch.escrow.EncodeIncrements(),
@@ -127,18 +119,11 @@ Status StagedCommitter::StageBatch(Branch& branch) {
                                    shard_.field_codec);
         writes = nullptr;
         write_set->BuildIndex();
-        for (const auto& [key, value] : write_set->index())
-          total_value_size += value.value_or("").size();
       });
   copy_memory.ForceResize(0);
   if (branch.is_decided()) return MakeLostBranchError(partition_id);
 
   const size_t part_size = shard_.options.staged_part_size;
-  // While compactions fail, the rows would take the log's reserve. Deletions stay possible.
-  if (total_value_size > part_size && !shard_.store->GetBackgroundError().ok() &&
-      shard_.store->GetFreeDiskSize() < total_value_size) {
-    return MakeCommitSpaceError(partition_id, total_value_size);
-  }
   const std::string_view batch = write_set->batch();
   branch.staged_set = write_set;
   branch.staged_part_count = batch.size() / part_size + 1;
@@ -146,6 +131,7 @@ Status StagedCommitter::StageBatch(Branch& branch) {
   PutMetadata(MetadataKey(MetadataKind::kStaged, branch.id), StagedValue{branch.staged_part_count},
               &record);
   for (uint64_t i = 0; i < branch.staged_part_count; ++i, record.clear()) {
+    TL_RETURN_IF_ERROR(CheckCommitSpace(shard_, branch));
     AppendMutation(Mutation{Mutation::Kind::kPut, MakePartKey(branch.id, i),
                             batch.substr(i * part_size, part_size)},
                    &record);
@@ -247,6 +233,7 @@ bool StagedCommitter::ApplyLargeValue(Branch& branch, const Mutation& put,
 
 bool StagedCommitter::ApplyPart(Branch& branch, std::string_view rows,
                                 std::string_view before_images) {
+  ReleaseCommitSpace(branch, rows.size());
   return AppendPart(branch, {.type = RecordType::kAppliedPart,
                              .transaction = branch.id,
                              .timestamp = branch.write_set->timestamp(),

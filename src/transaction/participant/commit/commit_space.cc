@@ -1,0 +1,58 @@
+#include "transaction/participant/commit/commit_space.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/errors.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+// A leaf cannot refuse the commits of its partner's primaries. If each leaf claims twice the size
+// of its own commits, the one with the larger sum has room for those of both.
+constexpr uint64_t kClaimFactor = 2;
+constexpr uint64_t kMaxUnclaimedSize = uint64_t{2} << 20;
+
+}  // namespace
+
+Status AdmitCommit(ShardState& shard, std::span<const BranchPointer> branches) {
+  uint64_t value_size = 0;
+  for (const BranchPointer& branch : branches)
+    value_size += branch->is_staged ? 0 : branch->value_size;
+  if (value_size <= std::min<uint64_t>(shard.options.max_unstaged_size, kMaxUnclaimedSize))
+      [[likely]] {
+    if (value_size == 0 || !shard.store->IsDiskReserveLow()) return OkStatus();
+    // The master now lets a partner with space take over.
+    return MakeError(errors::kRetryable,
+                     "No space left on device: the leaf of partition {} accepts only deletions",
+                     branches.front()->partition->id());
+  }
+  for (const BranchPointer& branch : branches) {
+    if (branch->is_staged || branch->has_ended()) continue;
+    ClaimCommitSpace(shard, *branch, branch->value_size);
+  }
+  for (const BranchPointer& branch : branches) {
+    if (branch->disk_claim != nullptr) return CheckCommitSpace(shard, *branch);
+  }
+  return OkStatus();
+}
+
+void ClaimCommitSpace(ShardState& shard, Branch& branch, uint64_t byte_count) {
+  if (branch.disk_claim == nullptr)
+    branch.disk_claim = std::make_unique<storage::DiskClaim>(shard.store->GetClaimedDiskSize());
+  branch.disk_claim->Resize(kClaimFactor * byte_count);
+}
+
+void ReleaseCommitSpace(Branch& branch, uint64_t byte_count) {
+  if (branch.disk_claim != nullptr) branch.disk_claim->Release(kClaimFactor * byte_count);
+}
+
+Status CheckCommitSpace(const ShardState& shard, const Branch& branch) {
+  if (branch.disk_claim == nullptr || shard.store->GetFreeDiskSize() > 0) return OkStatus();
+  return MakeError(errors::kTemporarySpaceFull,
+                   "The leaf of partition {} has no disk space to commit the transaction. Its "
+                   "large commits need {} free bytes beyond the reserve for its log",
+                   branch.partition->id(), shard.store->GetClaimedDiskSize()->load());
+}
+
+}  // namespace twinleaf::transaction
