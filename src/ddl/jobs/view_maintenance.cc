@@ -199,21 +199,30 @@ execution::ViewMerger::Progress ViewMaintainer::RunPass(MaintainedView& view) {
     view.merger = std::make_shared<execution::ViewMerger>(*definition);
   }
   const std::shared_ptr<const execution::ViewMerger> merger = view.merger;
-  const auto run_batch = [&](size_t index) {
-    const auto progress = RunBatch(*merger, can_build, partitions[index], view);
-    if (progress.ok()) {
+  using LargeBatch = execution::ViewMerger::LargeBatch;
+  std::vector<PartitionId> deferred_partitions;
+  const auto run_batch = [&](PartitionId partition, LargeBatch large_batch) {
+    const auto progress = RunBatch(*merger, can_build, partition, large_batch, view);
+    if (progress.ok() && progress->is_deferred) {
+      deferred_partitions.push_back(partition);
+    } else if (progress.ok()) {
       total.entry_count = std::max(total.entry_count, progress->entry_count);
       total.row_count += progress->row_count;
       total.has_more |= progress->has_more;
     } else {
-      report_error(progress.status(), partitions[index]);
+      report_error(progress.status(), partition);
     }
-    return OkStatus();
   };
   // A job thread serves about this many leaf threads.
   constexpr size_t kConcurrentBatchCount = 4;
-  RunInParallel(resources_.environment.loop, partitions.size(), kConcurrentBatchCount, run_batch)
+  RunInParallel(resources_.environment.loop, partitions.size(), kConcurrentBatchCount,
+                [&](size_t index) {
+                  run_batch(partitions[index], LargeBatch::kDefer);
+                  return OkStatus();
+                })
       .IgnoreError();
+  for (const PartitionId partition : std::exchange(deferred_partitions, {}))
+    run_batch(partition, LargeBatch::kRun);
   return total;
 }
 
@@ -221,14 +230,14 @@ execution::ViewMerger::Progress ViewMaintainer::RunPass(MaintainedView& view) {
 // A merge cannot wait, because the log keeps the row, so the partition starts a new build instead.
 StatusOr<execution::ViewMerger::Progress> ViewMaintainer::RunBatch(
     const execution::ViewMerger& merger, bool can_build, PartitionId partition,
-    MaintainedView& view) {
+    execution::ViewMerger::LargeBatch large_batch, MaintainedView& view) {
   const io::Clock& clock = *resources_.environment.clock;
   const auto old_pause = view.build_pauses.find(partition);
   const bool is_paused =
       old_pause != view.build_pauses.end() && clock.GetMonotonicTime() < old_pause->second.end_time;
   const ClusterVersion version = GetActiveVersion(resources_);
-  auto progress =
-      merger.RunBatch(*resources_.data_client, partition, can_build && !is_paused, version);
+  auto progress = merger.RunBatch(*resources_.data_client, partition, can_build && !is_paused,
+                                  version, large_batch);
   if (progress.ok() && !is_paused && !progress->has_more) view.build_pauses.erase(partition);
   if (!LacksMemory(progress.status())) return progress;
   if (!is_paused) {

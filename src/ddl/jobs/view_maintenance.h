@@ -55,6 +55,7 @@ class ViewMaintainer {
   execution::ViewMerger::Progress RunPass(MaintainedView& view);
   StatusOr<execution::ViewMerger::Progress> RunBatch(const execution::ViewMerger& merger,
                                                      bool can_build, PartitionId partition,
+                                                     execution::ViewMerger::LargeBatch large_batch,
                                                      MaintainedView& view);
 
   const Resources& resources_;

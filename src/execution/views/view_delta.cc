@@ -24,18 +24,16 @@ constexpr size_t kFilterBitIndex = plan::ViewDefinition::kMaxMeasureCount;
 constexpr size_t kFirstKeyBitIndex = kFilterBitIndex + 1;
 // The memory of a group, measure or value beyond its strings.
 constexpr size_t kElementOverhead = 96;
-// A part of the stored format. The row store keeps some keys in memory, so they must be short.
-constexpr size_t kMaxValueKeySize = 4096;
 
-// Returns the part of a value's key by which the stored value counts are ordered.
-std::string_view GetOrderedPart(std::string_view value_key) {
-  return value_key.substr(0, kMaxValueKeySize);
+// Returns the part of the key of a group or value by which the stored entries are ordered.
+std::string_view GetOrderedPart(std::string_view key) {
+  return key.substr(0, ViewDelta::kMaxOrderedKeySize);
 }
 
-std::string ShortenValueKey(std::string_view value_key) {
+std::string ShortenKey(std::string_view key) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(value_key.data()), value_key.size(), digest.data());
-  return std::string(GetOrderedPart(value_key)).append(digest.begin(), digest.end());
+  SHA256(reinterpret_cast<const unsigned char*>(key.data()), key.size(), digest.data());
+  return std::string(GetOrderedPart(key)).append(digest.begin(), digest.end());
 }
 
 // Values such as 'a' and 'A' have equal key parts. They must be counted separately, because a query
@@ -135,6 +133,18 @@ StatusOr<bool> ViewDelta::EvaluateRow(RowView row) {
   return true;
 }
 
+Status ViewDelta::ResolveLongGroupKey() {
+  std::string other_key;
+  TL_RETURN_IF_ERROR(RunStep(this, {key_.size(), 0}, [&] { other_key = ShortenKey(key_); }));
+  if (shortens_new_keys_) key_.swap(other_key);
+  if (groups_.contains(key_)) return OkStatus();
+  // A group keeps the form of key under which it was first stored.
+  std::string group;
+  TL_ASSIGN_OR_RETURN(const bool has_other_key, partition_.Get(other_key, &group));
+  if (has_other_key) key_.swap(other_key);
+  return OkStatus();
+}
+
 Status ViewDelta::AddRow(RowView row, int sign) {
   constexpr size_t kCopiedBytesPerWorkUnit = 16;
   size_t row_size = 0;
@@ -144,6 +154,7 @@ Status ViewDelta::AddRow(RowView row, int sign) {
   TL_ASSIGN_OR_RETURN(const bool is_selected, EvaluateRow(row));
   TL_RETURN_IF_ERROR(host_status_);
   if (!is_selected) return OkStatus();
+  if (key_.size() > kMaxOrderedKeySize) TL_RETURN_IF_ERROR(ResolveLongGroupKey());
   const auto [entry, is_new] = groups_.try_emplace(key_);
   GroupDelta& delta = entry->second;
   if (is_new) {
@@ -258,13 +269,13 @@ Status ViewDelta::UpdateExtremum(std::string_view key, size_t measure_index,
     extremum.SetNull();
     Value value;
     // All long values with the same ordered part are compared.
-    while ((extremum.is_null() || best_key.size() > kMaxValueKeySize) && cursor->Next()) {
+    while ((extremum.is_null() || best_key.size() > kMaxOrderedKeySize) && cursor->Next()) {
       std::string value_key(cursor->key().substr(prefix.size()));
       if (!extremum.is_null() && GetOrderedPart(value_key) != GetOrderedPart(best_key)) break;
       ByteReader reader(cursor->value());
       const auto count = static_cast<int64_t>(reader.ReadVarint());
       ReadValue(reader, &value);
-      if (value_key.size() > kMaxValueKeySize) {
+      if (value_key.size() > kMaxOrderedKeySize) {
         TL_RETURN_IF_ERROR(RunStep(&host_, EstimateKeyCost(value),
                                    [&] { value_key = EncodeValueKey(measure_index, value); }));
       }
@@ -300,7 +311,7 @@ Status ViewDelta::VisitGroups(const KeyRange& range, GroupVisitor visit) const {
   return cursor->status();
 }
 
-Status ViewDelta::VisitWrites(ClusterVersion version, WriteVisitor visit) const {
+Status ViewDelta::VisitWrites(WriteVisitor visit) const {
   TL_CHECK(reads_stored_groups_);
   for (const auto& [key, delta] : groups_) {
     ViewGroup group = MakeEmptyGroup();
@@ -310,25 +321,24 @@ Status ViewDelta::VisitWrites(ClusterVersion version, WriteVisitor visit) const 
     if (value != delta.stored_group) TL_RETURN_IF_ERROR(visit(key, value));
     for (size_t i = 0; i < delta.values.size(); ++i) {
       if (delta.values[i].empty()) continue;
-      TL_RETURN_IF_ERROR(
-          VisitValueWrites(MakeValuePrefix(key, i), delta.values[i], version, visit));
+      TL_RETURN_IF_ERROR(VisitValueWrites(MakeValuePrefix(key, i), delta.values[i], visit));
     }
   }
   return OkStatus();
 }
 
 Status ViewDelta::VisitValueWrites(const std::string& prefix, const ValueDeltas& values,
-                                   ClusterVersion version, WriteVisitor visit) const {
+                                   WriteVisitor visit) const {
   std::string key;
   std::string bytes;
   for (const auto& [value_key, delta] : values) {
     key.assign(prefix).append(value_key);
     TL_ASSIGN_OR_RETURN(bool exists, partition_.Get(key, &bytes));
     // A long value keeps the form of key under which it was first stored.
-    if (!exists && value_key.size() > kMaxValueKeySize) {
-      std::string short_key = prefix + ShortenValueKey(value_key);
+    if (!exists && value_key.size() > kMaxOrderedKeySize) {
+      std::string short_key = prefix + ShortenKey(value_key);
       TL_ASSIGN_OR_RETURN(exists, partition_.Get(short_key, &bytes));
-      if (exists || version >= cluster_version::kSafetyFixes) key = std::move(short_key);
+      if (exists || shortens_new_keys_) key = std::move(short_key);
     }
     const int64_t count =
         delta.count + (exists ? static_cast<int64_t>(ByteReader(bytes).ReadVarint()) : 0);

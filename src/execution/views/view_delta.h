@@ -31,8 +31,16 @@ class ViewDelta final : private expression::EvaluationHost {
   ViewDelta(const ViewDelta&) = delete;
   ViewDelta& operator=(const ViewDelta&) = delete;
 
+  // A part of the stored format. The row store keeps some keys in memory, so a longer key of a
+  // group or of a value is stored as this many bytes and a hash.
+  static constexpr size_t kMaxOrderedKeySize = 4096;
+
   // Makes AddRow() read the stored groups, which VisitWrites() needs. Call it before the first row.
-  void PrepareWrites() { reads_stored_groups_ = true; }
+  // `version` is the active one.
+  void PrepareWrites(ClusterVersion version) {
+    reads_stored_groups_ = true;
+    shortens_new_keys_ = version >= cluster_version::kSafetyFixes;
+  }
 
   const plan::ViewDefinition& definition() const { return definition_; }
   access::PartitionAccess& partition() const { return partition_; }
@@ -45,11 +53,12 @@ class ViewDelta final : private expression::EvaluationHost {
   // A lack of memory or an error of the host fails the call instead.
   Status AddRow(RowView row, int sign);
 
-  // Visits the groups that have rows after the delta and whose stored keys are in `range`.
+  // Visits the groups that have rows after the delta and whose stored keys are in `range`, whose
+  // bounds have at most kMaxOrderedKeySize bytes.
   Status VisitGroups(const KeyRange& range, GroupVisitor visit) const;
 
-  // Visits the writes that apply the delta to the stored entries. `version` is the active one.
-  Status VisitWrites(ClusterVersion version, WriteVisitor visit) const;
+  // Visits the writes that apply the delta to the stored entries.
+  Status VisitWrites(WriteVisitor visit) const;
 
  private:
   struct ValueDelta {
@@ -74,6 +83,8 @@ class ViewDelta final : private expression::EvaluationHost {
   // Sets `key_`, `failure_mask_` and `states_`. Returns false if the filter rejects `row`.
   StatusOr<bool> EvaluateRow(RowView row);
   Status AppendKey(const expression::Expression& key, RowView row);
+  // Replaces a long `key_` by the form under which its group is stored, or will be.
+  Status ResolveLongGroupKey();
   Status RecordFailure(Status status, size_t bit_index);
   Status AddValue(size_t measure_index, const Value& value, int sign, ValueDeltas& values);
 
@@ -82,7 +93,7 @@ class ViewDelta final : private expression::EvaluationHost {
   Status UpdateExtremum(std::string_view key, size_t measure_index, const ValueDeltas& values,
                         ScanDirection direction, Value& extremum) const;
   Status VisitValueWrites(const std::string& prefix, const ValueDeltas& values,
-                          ClusterVersion version, WriteVisitor visit) const;
+                          WriteVisitor visit) const;
   std::string MakeValuePrefix(std::string_view group_key, size_t measure_index) const;
   std::string EncodeValueKey(size_t measure_index, const Value& value) const;
   Status MakeInconsistencyError() const;
@@ -98,6 +109,7 @@ class ViewDelta final : private expression::EvaluationHost {
   size_t memory_size_ = 0;
   size_t stored_size_ = 0;
   bool reads_stored_groups_ = false;
+  bool shortens_new_keys_ = true;
 
   // Of the current row.
   std::string key_;

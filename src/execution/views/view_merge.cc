@@ -18,7 +18,8 @@
 
 // A batch is the output of the read program and the argument of the write program: the members of
 // Progress, then, unless there is nothing to write, the new header, the keys of the merged changes
-// and pairs of a key and a value. An empty value stands for a deletion.
+// and pairs of a key and a value. An empty value stands for a deletion. A deferred batch has
+// `has_more` and nothing to write.
 
 namespace twinleaf::execution {
 namespace {
@@ -32,13 +33,16 @@ constexpr size_t kMaxBatchMemorySize = size_t{1} << 20;
 constexpr size_t kMaxBatchStoredSize = size_t{2} << 20;
 // Of a batch once it has the rows of its increments.
 constexpr size_t kMaxResolvedSize = size_t{16} << 20;
+// Of the delta and its stored groups. See ViewMerger::LargeBatch.
+constexpr size_t kMinLargeBatchSize = kMaxBatchMemorySize + kMaxBatchStoredSize + (size_t{1} << 20);
 // The delta, the output and the message of a batch.
 constexpr size_t kBatchCopyCount = 3;
 
 enum class Role : uint8_t { kRead, kWrite, kStatus };
 
 // The arguments are `can_build` and, only from cluster_version::kSafetyFixes on, whether to discard
-// the groups. The presence of the second allows the stored forms of that version.
+// the groups and whether to defer a large batch. The presence of the second allows the stored forms
+// of that version.
 class MergeReadProgram final : public access::LoadedProgram {
  public:
   explicit MergeReadProgram(plan::ViewDefinition definition) : definition_(std::move(definition)) {}
@@ -53,23 +57,31 @@ class MergeReadProgram final : public access::LoadedProgram {
       WriteRestart(header, &context.GetOutput());
       return OkStatus();
     }
-    const ClusterVersion version =
-        has_safety_fixes ? cluster_version::kSafetyFixes : cluster_version::kBaseline;
+    const BatchOptions options{
+        .can_build = can_build,
+        .version = has_safety_fixes ? cluster_version::kSafetyFixes : cluster_version::kBaseline,
+        .defers_large_batch = !arguments.empty() && arguments.ReadBool()};
     for (uint64_t max_entry_count = UINT64_MAX;;) {
       TL_ASSIGN_OR_RETURN(const bool has_batch,
-                          TryWriteBatch(header, can_build, version, max_entry_count, context));
+                          TryWriteBatch(header, options, max_entry_count, context));
       if (has_batch) return OkStatus();
     }
   }
 
  private:
+  struct BatchOptions {
+    bool can_build = false;
+    ClusterVersion version = cluster_version::kBaseline;
+    bool defers_large_batch = false;
+  };
+
   // Returns false, without output, if the batch is too large, and then lowers `max_entry_count`.
-  StatusOr<bool> TryWriteBatch(const ViewHeader& old_header, bool can_build, ClusterVersion version,
+  StatusOr<bool> TryWriteBatch(const ViewHeader& old_header, const BatchOptions& options,
                                uint64_t& max_entry_count, access::ProgramContext& context) const {
     ViewHeader header = old_header;
     ProgramEvaluationHost host(context);
     ViewDelta delta(definition_, context.GetPartition(0), host);
-    delta.PrepareWrites();
+    delta.PrepareWrites(options.version);
     ViewLogReader log(old_header, delta);
     ViewMerger::Progress progress;
     const std::string change_prefix = MakeViewPrefix(definition_.view(), ViewSection::kChanges);
@@ -105,12 +117,17 @@ class MergeReadProgram final : public access::LoadedProgram {
       return false;
     }
     // The rows have the changes of all visible entries, so none of those may remain.
-    const bool builds = !header.is_complete && has_all_entries && can_build;
+    const bool builds = !header.is_complete && has_all_entries && options.can_build;
     if (builds) {
       TL_ASSIGN_OR_RETURN(const bool has_old_groups, DeleteOldGroups(header, delta, &deletions));
       if (!has_old_groups) {
         TL_ASSIGN_OR_RETURN(progress.row_count, AddNextRows(header, delta));
       }
+    }
+    if (options.defers_large_batch &&
+        delta.memory_size() + delta.stored_size() > kMinLargeBatchSize) {
+      WriteProgress({.has_more = true}, &context.GetOutput());
+      return true;
     }
     // Only a very large row takes a batch beyond this size.
     MemoryReservation memory;
@@ -124,11 +141,10 @@ class MergeReadProgram final : public access::LoadedProgram {
     if (progress.entry_count == 0 && !builds) return true;
     WriteHeader(header, change_keys, &context.GetOutput());
     context.GetOutput() += deletions;
-    TL_RETURN_IF_ERROR(
-        delta.VisitWrites(version, [&](std::string_view key, std::string_view value) {
-          AppendWrite(key, value, &context.GetOutput());
-          return context.FlushOutputIfFull();
-        }));
+    TL_RETURN_IF_ERROR(delta.VisitWrites([&](std::string_view key, std::string_view value) {
+      AppendWrite(key, value, &context.GetOutput());
+      return context.FlushOutputIfFull();
+    }));
     return true;
   }
 
@@ -320,10 +336,15 @@ ViewMerger::ViewMerger(const plan::ViewDefinition& definition)
 
 StatusOr<ViewMerger::Progress> ViewMerger::RunBatch(access::DataClient& client,
                                                     PartitionId partition, bool can_build,
-                                                    ClusterVersion version) const {
+                                                    ClusterVersion version,
+                                                    LargeBatch large_batch) const {
   std::string arguments;
-  ByteWriter(&arguments).WriteBool(can_build);
-  if (version >= cluster_version::kSafetyFixes) ByteWriter(&arguments).WriteBool(false);
+  ByteWriter writer(&arguments);
+  writer.WriteBool(can_build);
+  if (version >= cluster_version::kSafetyFixes) {
+    writer.WriteBool(false);
+    writer.WriteBool(large_batch == LargeBatch::kDefer);
+  }
   return CallPrograms(client, partition, arguments);
 }
 
@@ -343,7 +364,8 @@ StatusOr<ViewMerger::Progress> ViewMerger::CallPrograms(access::DataClient& clie
   ByteReader reader(batch);
   const Progress progress{reader.ReadVarint(), reader.ReadVarint(), reader.ReadBool()};
   if (!reader.ok()) return MakeMalformedError("merge of a materialized view");
-  if (reader.empty()) return progress;
+  if (reader.empty())
+    return Progress{.has_more = progress.has_more, .is_deferred = progress.has_more};
   TL_ASSIGN_OR_RETURN(const std::string output,
                       CallPartition(client, write_program_, partition, reader.remaining()));
   return output.empty() ? Progress{.has_more = true} : progress;

@@ -20,14 +20,20 @@ class ViewMerger {
     uint64_t entry_count = 0;
     uint64_t row_count = 0;  // That the build has read.
     bool has_more = false;
+    bool is_deferred = false;  // The batch did nothing, because of LargeBatch::kDefer.
   };
+
+  // What to do with a batch that large rows take beyond the usual size. The leaf has several copies
+  // of it, so such batches should not run at the same time.
+  enum class LargeBatch : uint8_t { kRun, kDefer };
 
   explicit ViewMerger(const plan::ViewDefinition& definition);
 
   // `can_build` requires that the table versions without the view have been fenced. `version` is
   // the active one. Must be called on a fiber.
   StatusOr<Progress> RunBatch(access::DataClient& client, PartitionId partition, bool can_build,
-                              ClusterVersion version) const;
+                              ClusterVersion version,
+                              LargeBatch large_batch = LargeBatch::kRun) const;
 
   // Discards the groups of `partition`, so that queries read its rows and batches drop its log
   // entries unevaluated until it is built again. It does nothing if another batch overtakes it.

@@ -63,6 +63,14 @@ class ViewScanOperator final : public Operator {
 
     KeyIntervals intervals;
     TL_RETURN_IF_ERROR(EvaluateRanges(key_codec_, node_.key_ranges, frame, &intervals));
+    const auto has_long_bound = [](const KeyRange& range) {
+      return std::max(range.begin.size(), range.end.size()) > ViewDelta::kMaxOrderedKeySize;
+    };
+    if (std::ranges::any_of(intervals, has_long_bound, [this](const KeyInterval& interval) {
+          return GetStoredRange(interval);
+        })) {
+      return false;
+    }
     for (const KeyInterval& interval : intervals) {
       TL_RETURN_IF_ERROR(delta.VisitGroups(GetStoredRange(interval), [&](const ViewGroup& group) {
         return EmitGroup(group, frame, consume);

@@ -6,7 +6,6 @@ from tests.cluster.harness import query, write_with_retries
 from tests.cluster.limits.test_function_limits import OUT_OF_MEMORY
 from tests.cluster.recovery.test_multiple_failures import get_error_number
 from tests.faults.heavy_clients import measure_peak_memory
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 @pytest.fixture
@@ -129,7 +128,6 @@ def test_load_and_restore_of_a_fulltext_index_with_long_keys(small_cluster, shop
             assert query(shop, search)[0][0] == row_count
 
 
-@known_bug("journal/bugs/open/view-keys-take-memory.md", is_deterministic=False)
 def test_long_keys_of_a_view_are_not_in_the_list_of_table_files(small_cluster, shop):
     key_size = 500_000
     query(shop, "CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB)")
@@ -139,4 +137,4 @@ def test_long_keys_of_a_view_are_not_in_the_list_of_table_files(small_cluster, s
     query(shop, "CREATE MATERIALIZED VIEW v AS SELECT body, COUNT(*) n FROM t GROUP BY body")
     # A leaf keeps these lists in memory.
     sizes = [path.stat().st_size for path in small_cluster.directory.glob("leaf-*/*/rows/tables")]
-    assert_known_bug_fixed(max(sizes) < key_size, f"the lists have {sizes} bytes")
+    assert max(sizes) < key_size

@@ -2,11 +2,7 @@
 
 import re
 
-import pymysql
-
 from tests.cluster.harness import create_large_table, query, wait_until
-from tests.cluster.limits.test_function_limits import OUT_OF_MEMORY
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 DASHBOARD = "SELECT id % 3, COUNT(*), SUM(a), MIN(a), MAX(a) FROM t {} GROUP BY 1 ORDER BY 1"
 
@@ -41,26 +37,29 @@ def test_view_follows_large_transactions_and_a_failover(start_cluster):
         check_view(connection)
 
 
-@known_bug("journal/bugs/open/view-merge-takes-whole-budget.md", is_deterministic=False)
-def test_view_groups_large_values(connection):
-    refusals = []
-
-    def try_query(sql):
-        try:
-            return [query(connection, sql)]
-        except pymysql.OperationalError as error:
-            assert error.args[0] == OUT_OF_MEMORY, error
-            refusals.append(error)
-            return None
-
-    def run_query(sql):
-        return wait_until(lambda: try_query(sql), "memory for the statement")[0]
-
-    run_query("CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT)")
-    run_query("CREATE MATERIALIZED VIEW v AS SELECT body, MAX(body) m FROM t GROUP BY 1")
-    run_query("INSERT INTO t VALUES (1, REPEAT('a', 3000000)), (2, REPEAT('b', 3000000))")
-    run_query("CREATE MATERIALIZED VIEW w AS SELECT MAX(body) m FROM t")
-    run_query("DELETE FROM t WHERE id = 2")
+def test_view_groups_large_values(database, connection):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT)")
+    query(connection, "CREATE MATERIALIZED VIEW v AS SELECT body, MAX(body) m FROM t GROUP BY 1")
+    query(connection, "INSERT INTO t VALUES (1, REPEAT('a', 3000000)), (2, REPEAT('b', 3000000))")
+    query(connection, "CREATE MATERIALIZED VIEW w AS SELECT MAX(body) m FROM t")
+    query(connection, "DELETE FROM t WHERE id = 2")
     for view in "vw":
-        assert run_query(f"SELECT LEFT(m, 1), LENGTH(m) FROM {view}") == [("a", 3000000)]
-    assert_known_bug_fixed(not refusals, f"statements were refused: {refusals}")
+        assert query(connection, f"SELECT LEFT(m, 1), LENGTH(m) FROM {view}") == [("a", 3000000)]
+
+
+def test_merges_of_large_values_leave_memory_for_reads(database, connection):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT)")
+    query(connection, "CREATE MATERIALIZED VIEW v AS SELECT body, MAX(body) m FROM t GROUP BY 1")
+    rows = ", ".join(f"({row_id}, REPEAT('{row_id}', 3000000))" for row_id in range(6))
+    query(connection, f"INSERT INTO t VALUES {rows}")
+    backlog = (
+        "SELECT UNMERGED_ENTRY_COUNT FROM information_schema.MATERIALIZED_VIEWS "
+        f"WHERE TABLE_SCHEMA = '{database}'"
+    )
+
+    def read_during_merge():
+        large_read = "SELECT LEFT(MAX(body), 1) FROM t WHERE id = 5 GROUP BY body"
+        assert query(connection, large_read) == [("5",)]
+        return query(connection, backlog) == [(0,)]
+
+    wait_until(read_during_merge, "the merges")

@@ -64,6 +64,31 @@ class MaterializedViewTest : public ForcedRecoveryTest {
     EXPECT_LE(CountReadRows(kDashboard), kGroupCount * GetState().partitions_size());
   }
 
+  void CreateTableOfLongTexts() {
+    Execute("DROP MATERIALIZED VIEW totals");
+    Execute("DROP TABLE items");
+    Execute(
+        "CREATE TABLE items (owner INT, id INT, body TEXT, PRIMARY KEY (owner, id), SHARD KEY "
+        "(owner))");
+    // Texts differ before or after a long common part, or are short. Some occur twice.
+    Execute(
+        "INSERT INTO items SELECT 1, n, CONCAT(n % 3, REPEAT('x', IF(n % 5, 5000, 5)), n * 7 % 11) "
+        "FROM numbers WHERE n <= 40");
+  }
+
+  size_t FindMaxKeySize() {
+    size_t max_key_size = 0;
+    const auto read_keys = [&](access::DataClient& client) -> Status {
+      for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
+        TL_ASSIGN_OR_RETURN(const auto entries, simulation::ReadStoredEntries(client, id));
+        for (const auto& [key, value] : entries) max_key_size = std::max(max_key_size, key.size());
+      }
+      return OkStatus();
+    };
+    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), read_keys), OkStatus());
+    return max_key_size;
+  }
+
   // Loads 20 rows with a file that is large enough for a job.
   void LoadRows(int first_id, std::string_view modifier) {
     std::string file;
@@ -324,28 +349,11 @@ TEST_F(MaterializedViewTest, MergesShortEntriesOfLargeRowsInSmallBatches) {
 
 TEST_F(MaterializedViewTest, LongExtremaHaveShortKeysAndStayExact) {
   constexpr std::string_view kQuery = "SELECT MD5(MIN(body)), MD5(MAX(body)) FROM items";
-  Execute("DROP MATERIALIZED VIEW totals");
-  Execute("DROP TABLE items");
-  Execute(
-      "CREATE TABLE items (owner INT, id INT, body TEXT, PRIMARY KEY (owner, id), SHARD KEY "
-      "(owner))");
-  // Texts differ before or after a long common part, or are short. Some occur twice.
-  Execute(
-      "INSERT INTO items SELECT 1, n, CONCAT(n % 3, REPEAT('x', IF(n % 5, 5000, 5)), n * 7 % 11) "
-      "FROM numbers WHERE n <= 40");
+  CreateTableOfLongTexts();
   Execute(
       "CREATE MATERIALIZED VIEW extrema AS SELECT MIN(body) AS lowest, MAX(body) AS highest FROM "
       "items");
-  size_t max_key_size = 0;
-  const auto read_keys = [&](access::DataClient& client) -> Status {
-    for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
-      TL_ASSIGN_OR_RETURN(const auto entries, simulation::ReadStoredEntries(client, id));
-      for (const auto& [key, value] : entries) max_key_size = std::max(max_key_size, key.size());
-    }
-    return OkStatus();
-  };
-  ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), read_keys), OkStatus());
-  EXPECT_LT(max_key_size, 4200);
+  EXPECT_LT(FindMaxKeySize(), 4200);
   for (int i = 0; i < 36; ++i) {
     Execute(
         fmt::format("DELETE FROM items ORDER BY body {}, id LIMIT 1", i % 2 == 0 ? "ASC" : "DESC"));
@@ -354,6 +362,58 @@ TEST_F(MaterializedViewTest, LongExtremaHaveShortKeysAndStayExact) {
   }
   WaitForMerge();
   EXPECT_EQ(CountReadRows(kQuery), 1);
+}
+
+TEST_F(MaterializedViewTest, LongGroupsHaveShortKeysAndStayExact) {
+  CreateTableOfLongTexts();
+  Execute(
+      "CREATE MATERIALIZED VIEW texts AS SELECT body, COUNT(*) AS n, MAX(id) AS highest FROM items "
+      "GROUP BY body");
+  EXPECT_LT(FindMaxKeySize(), 4200);
+  const std::string bound = fmt::format("'1{:x>5000}5'", "");
+  for (int i = 0; i < 12; ++i) {
+    Execute(fmt::format("DELETE FROM items WHERE id = {}", 3 * i));
+    Execute(fmt::format("UPDATE items SET body = {} WHERE id = {}", bound, 3 * i + 1));
+    for (const std::string& condition :
+         {std::string("body >= '1x'"), "body = " + bound, "body < " + bound, "body > " + bound}) {
+      ExpectExactAnswer(fmt::format(
+          "SELECT MD5(body), COUNT(*), MAX(id) FROM items WHERE {} GROUP BY body ORDER BY 1",
+          condition));
+    }
+    if (i % 3 == 0) WaitForMerge();
+  }
+}
+
+class UnfinalizedViewTest : public MaterializedViewTest {
+ protected:
+  void SetUp() override {
+    StartSqlCluster({.aggregator_count = 5,
+                     .leaf_count = 2,
+                     .cluster_version = cluster_version::kSafetyFixes - 1});
+  }
+};
+
+TEST_F(UnfinalizedViewTest, WholeKeysStayExactButAreNotShortened) {
+  constexpr std::string_view kQuery =
+      "SELECT MD5(body), COUNT(*), MAX(id) FROM items GROUP BY body ORDER BY 1";
+  Execute("CREATE TABLE items (id INT PRIMARY KEY, body TEXT)");
+  Execute(
+      "CREATE MATERIALIZED VIEW texts AS SELECT body, MAX(id) AS highest FROM items GROUP BY body");
+  const auto insert_rows = [&](int first_id, int group_count) {
+    for (int id = first_id; id < first_id + 40; ++id)
+      Execute(fmt::format("INSERT INTO items VALUES ({}, CONCAT(REPEAT('x', 5000), {}))", id,
+                          id % group_count));
+    ExpectExactAnswer(kQuery);
+    WaitForMerge();
+    ExpectExactAnswer(kQuery);
+  };
+  insert_rows(0, 2);
+  Execute("FINALIZE UPGRADE");
+  Execute("DELETE FROM items WHERE id > 20");
+  insert_rows(-40, 3);
+  EXPECT_EQ(QueryViewStatus(), "ready,0");
+  // An expected failure: see the end of journal/bugs/fixed/limits/view-keys-take-memory.md.
+  EXPECT_GT(FindMaxKeySize(), 10'000);
 }
 
 }  // namespace

@@ -12,6 +12,6 @@ keeps only bounds that separate its segments. That second change alone halved th
 file are also in the manifest and in each copy of the list of files.
 
 **Cost.** The short keys need cluster version 6. After the removal of an extremum, all values that share its first 4 KiB of key are read.
-The keys of long `GROUP BY` values stay whole, so each file can still keep two of them in memory, and more if they share long prefixes.
+The keys of long `GROUP BY` values were [shortened later](view-keys-take-memory.md).
 
 **Tests.** `MaterializedViewTest.LongExtremaHaveShortKeysAndStayExact` and `LsmTreeTest.LongKeysAreFoundWithoutStayingInMemory`.
