@@ -10,7 +10,7 @@
 #include "base/interruption.h"
 #include "expression/call_cost.h"
 #include "expression/function.h"
-#include "expression/functions/interruptible_text.h"
+#include "expression/functions/regex_polling.h"
 #include "types/latin1.h"
 
 namespace twinleaf::expression {
@@ -63,35 +63,12 @@ StatusOr<uint32_t> ParseFlags(const Invocation& call, size_t flags_index) {
   return flags;
 }
 
-// Returns whether one counted step can read much of the text: in a lookaround, an atomic group, a
-// possessive quantifier, a back reference or a long literal.
-bool MayHaveLongSteps(std::string_view pattern) {
-  constexpr size_t kMaxShortPatternSize = 16 << 10;
-  const auto starts_long_step = [](char first, char second) {
-    return (first == '(' && second == '?') ||
-           (second == '+' && std::string_view("*+?}").find(first) != std::string_view::npos) ||
-           (first == '\\' && (second == 'k' || (second >= '1' && second <= '9')));
-  };
-  return pattern.size() > kMaxShortPatternSize ||
-         std::ranges::adjacent_find(pattern, starts_long_step) != pattern.end();
-}
-
-// Returns whether `pattern` has \b, \B or \R, for which ICU can give a wrong result in a text of
-// several chunks.
-bool NeedsContiguousText(std::string_view pattern) {
-  return std::ranges::adjacent_find(pattern, [](char first, char second) {
-           return first == '\\' && (second == 'b' || second == 'B' || second == 'R');
-         }) != pattern.end();
-}
-
 // A search of argument 0 for the pattern in argument 1.
 class Search {
  public:
   // The optional position and occurrence are the arguments `position_index` and the next.
   Search(const Invocation& call, size_t position_index, size_t flags_index)
       : is_binary_(call.collation == Collation::kBinary),
-        reads_chunks_(MayHaveLongSteps(call.GetString(1)) &&
-                      !NeedsContiguousText(call.GetString(1))),
         text_(ToUnicode(call.GetString(0))),
         position_(call.size() > position_index ? call.GetInt(position_index) : 1),
         occurrence_(call.size() > position_index + 1 ? call.GetInt(position_index + 1) : 0),
@@ -108,15 +85,13 @@ class Search {
       matcher_->reset(text_.remove(0, start));
       hidden_length_ = position_ - 1;
     }
-    if (reads_chunks_) interruptible_text_.Attach(text_, *matcher_, error_);
-    bool found = interruptible_text_.RunSearch(
-        [&] { return matcher_->find(hides_prefix ? 0 : start, error_); }, error_);
+    matcher_->reset(hides_prefix ? 0 : start, error_);
+    LimitSearches(*matcher_, kTimeLimit, error_);
+    bool found = FindNext();
     for (int64_t i = 1; found && i < occurrence_; ++i) found = FindNext();
     return found;
   }
-  bool FindNext() {
-    return interruptible_text_.RunSearch([&] { return matcher_->find(error_); }, error_);
-  }
+  bool FindNext() { return matcher_->find(error_) != 0; }
 
   // Returns `result`, unless a step has failed.
   Value Finish(const Invocation& call, Value result) {
@@ -203,25 +178,17 @@ class Search {
     }
     matcher_.reset(pattern_->matcher(text_, error_));
     if (U_FAILURE(error_)) return MakeRegexError(error_);
-    matcher_->setTimeLimit(kTimeLimit, error_);
     matcher_->setStackLimit(kStackLimitBytes, error_);
-    matcher_->setFindProgressCallback(
-        [](const void*, int64_t index) -> UBool { return index % 16 != 0 || !IsStepInterrupted(); },
-        nullptr, error_);
-    matcher_->setMatchCallback([](const void*, int32_t) -> UBool { return !IsStepInterrupted(); },
-                               nullptr, error_);
     return OkStatus();
   }
 
   bool is_binary_;
-  bool reads_chunks_;
   icu::UnicodeString text_;
   int64_t position_;
   int64_t occurrence_;
   int64_t hidden_length_ = 0;  // The characters that were removed from the start of `text_`.
   UErrorCode error_ = U_ZERO_ERROR;
   std::shared_ptr<icu::RegexPattern> pattern_;  // Another fiber can replace its cache entry.
-  InterruptibleText interruptible_text_;
   std::unique_ptr<icu::RegexMatcher> matcher_;
   Status status_;
 };

@@ -11,7 +11,6 @@ import pytest
 from pymysql.constants import COMMAND
 
 from tests.cluster.harness import query, wait_until
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 MEMORY_LIMIT = 512 << 20
 OUT_OF_MEMORY = 1041
@@ -225,15 +224,13 @@ def test_timeout_ends_a_repeated_lookahead(start_cluster):
     assert count_cpu_ticks(cluster) - start_ticks < 500
 
 
-@known_bug("journal/bugs/open/uninterruptible-function.md")
 def test_timeout_ends_a_repeated_lookahead_before_a_word_boundary(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
     call = r"REPEAT('a', 1000000) REGEXP '^(?:(?=[ac]*)a)*\\bb'"
     with cluster.connect() as connection:
         start_ticks = count_cpu_ticks(cluster)
         assert run_for_error(connection, f"SELECT /*+ MAX_EXECUTION_TIME(100) */ {call}") == 3024
-    tick_count = count_cpu_ticks(cluster) - start_ticks
-    assert_known_bug_fixed(tick_count < 50, f"the call ran for {tick_count} CPU ticks")
+    assert count_cpu_ticks(cluster) - start_ticks < 50
 
 
 @pytest.mark.parametrize(
