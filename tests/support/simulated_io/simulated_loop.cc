@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tests/support/simulated_io/turn_work.h"
+
 namespace twinleaf::simulated_io {
 namespace {
 
@@ -66,11 +68,14 @@ void SimulatedLoop::RunIteration() {
   is_iteration_scheduled_ = false;
   if (is_paused_ || is_halted_) return;
   is_running_ = true;
-  for (const TimerId id : std::exchange(due_ids_, {})) {
-    if (is_halted_) break;
-    if (auto task = tasks_.extract(id)) task.mapped()();
-  }
-  FinishIteration();
+  const auto run_tasks = [this] {
+    for (const TimerId id : std::exchange(due_ids_, {})) {
+      if (is_halted_) break;
+      if (auto task = tasks_.extract(id)) task.mapped()();
+    }
+    FinishIteration();
+  };
+  has_bounded_turns_ ? RunBoundedTurn(run_tasks) : run_tasks();
   is_running_ = false;
 }
 

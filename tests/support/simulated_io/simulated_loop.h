@@ -16,7 +16,9 @@ namespace twinleaf::simulated_io {
 // An event loop whose iterations are events of a Scheduler.
 class SimulatedLoop final : public io::PhasedLoop {
  public:
-  explicit SimulatedLoop(Scheduler* scheduler) : scheduler_(scheduler) {}
+  // With `has_bounded_turns`, each iteration runs in RunBoundedTurn().
+  explicit SimulatedLoop(Scheduler* scheduler, bool has_bounded_turns = false)
+      : scheduler_(scheduler), has_bounded_turns_(has_bounded_turns) {}
   ~SimulatedLoop() override { DropTasks(); }
 
   void Post(Task task) override;
@@ -40,6 +42,7 @@ class SimulatedLoop final : public io::PhasedLoop {
   void RunIteration();
 
   Scheduler* scheduler_;
+  const bool has_bounded_turns_;
   io::DelayAllowance delay_allowance_;
   absl::btree_map<TimerId, Task> tasks_;
   std::vector<TimerId> due_ids_;

@@ -40,8 +40,8 @@ void Host::SetClockRate(double rate) {
 }
 
 struct Process::Loop {
-  explicit Loop(Host& host)
-      : loop(host.scheduler_),
+  explicit Loop(Host& host, bool has_bounded_turns = false)
+      : loop(host.scheduler_, has_bounded_turns),
         network(host.fabric_->CreateNetwork(host.name_, &loop)),
         random(host.scheduler_->random()()) {}
 
@@ -57,8 +57,9 @@ Process::Process(Host* host) : host_(host) {
 
 Process::~Process() { Kill(); }
 
-io::Environment Process::CreateLoop(std::string_view, Priority) {
-  Loop& created = *loops_.emplace_back(std::make_unique<Loop>(*host_));
+io::Environment Process::CreateLoop(std::string_view name, Priority) {
+  Loop& created = *loops_.emplace_back(
+      std::make_unique<Loop>(*host_, /*has_bounded_turns=*/name.starts_with("shard-")));
   return {this, host_, &created.loop, created.network.get(), &host_->disk_, this, &created.random,
           this, this};
 }

@@ -11,6 +11,7 @@
 #include "io/fiber.h"
 #include "storage/checkpointing_row_store.h"
 #include "tests/support/simulated_io/simulated_disk.h"
+#include "tests/support/simulated_io/turn_work.h"
 
 namespace twinleaf::simulated_storage {
 namespace {
@@ -37,6 +38,7 @@ class MemoryReader final : public storage::RowReader {
     const std::shared_ptr<Rows> rows = FindRows(partition);
     const auto row = rows->find(key);
     if (row != rows->end()) *value = row->second;
+    simulated_io::CountRowWork(row != rows->end() ? value->size() : 0);
     return row != rows->end();
   }
 
@@ -71,6 +73,7 @@ class MemoryReader final : public storage::RowReader {
       const auto row = direction_ == ScanDirection::kForward ? begin_++ : --end_;
       key_ = row->first;
       value_ = row->second;
+      simulated_io::CountRowWork(value_.size());
       return true;
     }
 
@@ -98,6 +101,7 @@ class MemoryReader final : public storage::RowReader {
   }
 
   Status DrawCacheMiss(ReadMode mode) const {
+    if (mode == ReadMode::kBlocking) simulated_io::CountBlockingRead();
     if (mode == ReadMode::kBlocking ||
         std::cmp_greater_equal((*random_)() % 100, cache_miss_percent_)) {
       return OkStatus();
@@ -229,6 +233,11 @@ class MemoryRowStore final : public CheckpointingRowStore {
   };
 
   void StageMutation(PartitionId partition, const Mutation& mutation) override {
+    simulated_io::CountRowWork(mutation.value.size());
+    simulated_io::RunUncounted([&] { ApplyMutation(partition, mutation); });
+  }
+
+  void ApplyMutation(PartitionId partition, const Mutation& mutation) {
     std::shared_ptr<Rows>& rows = reader_.partitions[partition];
     if (rows.use_count() != 1) rows = std::make_shared<Rows>(rows ? *rows : Rows());
     if (mutation.kind == Mutation::Kind::kPut) {
@@ -256,6 +265,12 @@ class MemoryRowStore final : public CheckpointingRowStore {
           });
       return;
     }
+    simulated_io::RunUncounted(
+        [&] { FinishLoadStage(partition, load_id, stage, needs_marker, std::move(callback)); });
+  }
+
+  void FinishLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
+                       bool needs_marker, storage::LoadCallback callback) {
     const std::shared_ptr<RowReader> snapshot = CreateSnapshot();
     std::string marker;
     uint64_t entry_count = 0;
