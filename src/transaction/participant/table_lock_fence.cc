@@ -12,6 +12,8 @@ using locking::LockMessage;
 using locking::Mode;
 
 constexpr Duration kExpiryCheckPeriod = std::chrono::seconds(1);
+// After this time, a write no longer names its table, which may have been dropped.
+constexpr Duration kTableWriteLifetime = std::chrono::minutes(10);
 
 bool HasConflict(const locking::ResourceSet& locked, const auto& tables, Mode mode) {
   return std::ranges::any_of(tables, [&](const access::TableVersion& table) {
@@ -21,6 +23,18 @@ bool HasConflict(const locking::ResourceSet& locked, const auto& tables, Mode mo
 }
 
 }  // namespace
+
+void MergeOldWriteTimes(MonotonicTime min_time, TableWriteTimes& times) {
+  std::map<uint64_t, MonotonicTime> merged_times;
+  absl::erase_if(times, [&](const auto& entry) {
+    if (entry.second >= min_time) return false;
+    MonotonicTime& time = merged_times[entry.first.coordinator_id];
+    time = std::max(time, entry.second);
+    return true;
+  });
+  for (const auto& [coordinator_id, time] : merged_times)
+    times.try_emplace({coordinator_id, TableWriter::kUnknownTableId}, time);
+}
 
 TableLockFence::TableLockFence(ShardState* shard) : shard_(shard) {
   shard->transport->SetHandler(rpc::Service::kTableLock,
@@ -33,6 +47,10 @@ void TableLockFence::NoteCommit(Partition& partition, Lsn lsn) {
   PendingTableWrites& writes = partition.pending_table_writes();
   for (; !writes.empty() && writes.front().first <= lsn; writes.pop_front()) {
     shard_->table_write_times[writes.front().second] = now;
+  }
+  if (now >= next_merge_time_) [[unlikely]] {
+    next_merge_time_ = now + kTableWriteLifetime;
+    MergeOldWriteTimes(now - kTableWriteLifetime, shard_->table_write_times);
   }
 }
 

@@ -13,6 +13,9 @@
 
 namespace twinleaf::transaction {
 
+// Replaces the entries before `min_time` by one for each coordinator, which counts for every lock.
+void MergeOldWriteTimes(MonotonicTime min_time, TableWriteTimes& times);
+
 // A leaf shard's part in table locks (docs/internals/table-locks.md). SQL threads enforce the
 // locks. This class refuses the programs of those that the holder cannot reach, and the late writes
 // of a holder whose lock may have expired. It handles rpc::Service::kTableLock.
@@ -67,6 +70,7 @@ class TableLockFence {
   std::map<locking::LockId, Holder> holders_;
   // Peer::last_write_time of the destroyed peers, by coordinator id.
   std::map<uint64_t, MonotonicTime> former_write_times_;
+  MonotonicTime next_merge_time_;  // Of MergeOldWriteTimes().
   io::Timer expiry_timer_{shard_->environment.loop};
 };
 

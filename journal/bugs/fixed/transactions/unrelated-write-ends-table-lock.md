@@ -12,7 +12,7 @@ table that the other leaves had refused. The logs do not show which of the two o
 time when the record commits, because a stalled log can commit long after the append. A thread is reported only for a locked
 table, or while it has a branch in one. A branch that names no table still counts for every lock.
 
-**Cost.** Each table of a committing branch takes two map updates and one queue entry. The map keeps the entries of
-former coordinators and dropped tables until the leaf restarts.
+**Cost.** Each table of a committing branch takes two map updates and one queue entry. After 10 to 20 minutes, a coordinator's entries
+are merged into one that counts for every lock, so dropped tables take no memory. A gap of that length can thus end a lock needlessly.
 
-**Test.** `LockTablesFaultTest.SurvivesUnfencedWritesThatChangeNoLockedTable`.
+**Test.** `LockTablesFaultTest.SurvivesUnfencedWritesThatChangeNoLockedTable` and `TableLockFenceTest.OldWriteTimesTakeOneEntryForEachCoordinator`.
