@@ -31,6 +31,9 @@ constexpr size_t kComputedRowsPerStep = 8;
 constexpr size_t kOutputReservationStep = 256 << 10;
 // All workers together, with a few copies each, could exceed the memory budget with larger values.
 constexpr size_t kLargeValueDivisor = 64;
+constexpr size_t kLargeCallDivisor = 16;
+// The copies that CallAssembler admits beyond the one which a running call holds.
+constexpr size_t kLargeCallCopyCount = 3;
 constexpr size_t kMaxOutputSize = size_t{64} << 20;
 // The targets of a call share the first size, beyond which their outputs spill in chunks between
 // the other two.
@@ -124,8 +127,10 @@ class WriteContext::BatchingCursor final : public RewindableCursor {
     }
     previous_key_ = {};
     release_count_ = run_->partition_.locks().release_count();
-    TL_RETURN_IF_ERROR(run_->ReadLatest(
-        shared_writes_ != nullptr ? shared_writes_.get() : &own_writes_, [this](RowView& view) {
+    TL_RETURN_IF_ERROR(run_->ReadRows(
+        shared_writes_ != nullptr ? shared_writes_.get() : &own_writes_, batch_,
+        [this](RowView& view) {
+          is_exhausted_ = false;
           batch_.clear();
           ByteWriter writer(&batch_);
           const std::unique_ptr<Cursor> cursor = view.Scan(range_, direction_);
@@ -208,6 +213,48 @@ Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
   }
 }
 
+template <typename Reader>
+Status WriteContext::ReadRows(const WriteBuffer* own_writes, std::string& buffer, Reader read) {
+  const auto has_large_rows = [this](const access::TableVersion& table) {
+    return shard_.large_row_tables.contains(table.table_id);
+  };
+  if (call_.targets.size() > 1 && std::ranges::any_of(branch_->tables, has_large_rows))
+      [[unlikely]] {
+    TL_RETURN_IF_ERROR(WaitForLargeRowReaders());
+  }
+  TL_RETURN_IF_ERROR(ReadLatest(own_writes, read));
+  if (!NoteRowSize(buffer.size())) [[likely]] {
+    return OkStatus();
+  }
+  if (large_row_readers_.empty() || large_row_readers_.front() == this)
+    return WaitForLargeRowReaders();
+  std::string().swap(buffer);
+  TL_RETURN_IF_ERROR(WaitForLargeRowReaders());
+  return ReadLatest(own_writes, read);
+}
+
+// The first reader waits only for other transactions, so this adds no deadlock.
+Status WriteContext::WaitForLargeRowReaders() {
+  if (std::ranges::find(large_row_readers_, this) == large_row_readers_.end())
+    large_row_readers_.push_back(this);
+  while (large_row_readers_.front() != this && branch_->interruption.ok()) branch_->event.Wait();
+  return branch_->interruption;
+}
+
+bool WriteContext::NoteRowSize(size_t size) {
+  if (size <= kMaxBatchSize || size <= GetMemoryBudget() / kLargeValueDivisor) [[likely]] {
+    return false;
+  }
+  for (const access::TableVersion& table : branch_->tables)
+    shard_.large_row_tables.insert(table.table_id);
+  return true;
+}
+
+WriteContext::~WriteContext() {
+  if (std::erase(large_row_readers_, this) != 0 && !large_row_readers_.empty())
+    large_row_readers_.front()->branch_->event.Notify();
+}
+
 Status WriteContext::RunProgram(const CachedProgramPointer& cached_program) {
   program_ = cached_program.get();
   if (branch_->argument_size > kMaxUnyieldingCopySize) [[unlikely]] {
@@ -222,6 +269,13 @@ Status WriteContext::RunProgram(const CachedProgramPointer& cached_program) {
   const StoreBackpressure backpressure(&shard_, *branch_, call_);
   Status status =
       is_spill_deferred_ ? RunWithRowSharing(cached_program) : (*cached_program->code)->Run(*this);
+  // An idle branch cannot spill, so it leaves room for the admission of a similar call.
+  if (const size_t next_size = kLargeCallCopyCount * branch_->argument_size;
+      branch_->argument_size > GetMemoryBudget() / kLargeCallDivisor && status.ok() &&
+      call_.call_number != 0 && GetReservedMemory() + next_size > GetMemoryBudget() / 4 * 3)
+      [[unlikely]] {
+    status = SpillIfNeeded(next_size);
+  }
   if (status.ok()) return backpressure.WaitForStore();
   return !spill_error_.ok() && HasErrorCode(status, errors::kTransactionTooLarge)
              ? partition_.ReportReadError(spill_error_)
@@ -368,7 +422,7 @@ StatusOr<bool> WriteContext::Get(std::string_view key, std::string* value) {
   // The reference keeps the buffer unchanged while a worker reads it.
   const std::shared_ptr<const WriteBuffer> own_writes = branch_->writes;
   bool exists = false;
-  TL_RETURN_IF_ERROR(ReadLatest(own_writes.get(), [&](RowView& view) {
+  TL_RETURN_IF_ERROR(ReadRows(own_writes.get(), *value, [&](RowView& view) {
     TL_ASSIGN_OR_RETURN(exists, view.Get(key, value));
     return OkStatus();
   }));
@@ -595,10 +649,7 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
     NoteBeforeImage(shard_, *branch_, key, exists ? std::optional(std::move(value)) : std::nullopt);
   }
   step_count_ += size / kBytesPerStep;
-  if (size > kMaxBatchSize && size > GetMemoryBudget() / kLargeValueDivisor) [[unlikely]] {
-    for (const access::TableVersion& table : branch_->tables)
-      shard_.large_row_tables.insert(table.table_id);
-  }
+  NoteRowSize(size);
   branch_->Write(key, value, call_.call_number);
   return OkStatus();
 }

@@ -20,15 +20,20 @@ namespace twinleaf::transaction {
 class WriteContext final : public access::ProgramContext, public access::PartitionAccess {
  public:
   // The arguments must outlive the run.
+  // The runs of one call that have met large rows. All but the first wait.
+  using LargeRowReaders = std::vector<const WriteContext*>;
+
   WriteContext(ShardState* shard, const BranchPointer& branch, const WriteCall& call,
-               size_t target_index, std::string* output)
+               size_t target_index, std::string* output, LargeRowReaders* large_row_readers)
       : shard_(*shard),
         branch_(branch),
         partition_(*branch->partition),
         call_(call),
         target_index_(target_index),
         output_(output),
+        large_row_readers_(*large_row_readers),
         locks_(*shard, *branch, call.lock_options) {}
+  ~WriteContext() override;
 
   // The record that must be committed before the run's result is revealed, or zero.
   Lsn dependency_lsn() const { return dependency_lsn_; }
@@ -92,6 +97,16 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   template <typename Reader>
   Status ReadLatest(const WriteBuffer* own_writes, Reader read);
 
+  // Like ReadLatest(), for a `read` that fills `buffer`. A run holds several copies of each row, so
+  // only one run of the call at a time continues with large rows. The others read them again later.
+  template <typename Reader>
+  Status ReadRows(const WriteBuffer* own_writes, std::string& buffer, Reader read);
+  // Makes this run the one that reads large rows, until it ends.
+  Status WaitForLargeRowReaders();
+  // Adds the branch's tables to ShardState::large_row_tables if `size` is large. Returns whether it
+  // is.
+  bool NoteRowSize(size_t size);
+
   Status WaitForOutcome(WriteSet& write_set);
   Status AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait);
   // Runs a program that may share its row. That can take several runs.
@@ -125,6 +140,7 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   const CachedProgram* program_ = nullptr;  // Set by RunProgram().
   const size_t target_index_;
   std::string* output_;
+  LargeRowReaders& large_row_readers_;
   LockAcquirer locks_;
   std::vector<std::string_view> announced_keys_;
   Lsn dependency_lsn_ = 0;

@@ -76,7 +76,8 @@ Status WriteOperation::ExecuteTarget(TargetState& target) {
 
 Status WriteOperation::RunProgram(TargetState& target) {
   Branch& branch = *target.branch;
-  WriteContext context(&shard_, target.branch, *call_, &target - targets_.data(), &target.output);
+  WriteContext context(&shard_, target.branch, *call_, &target - targets_.data(), &target.output,
+                       &large_row_readers_);
   shard_.WaitForClock(*branch.partition);
   const size_t old_value_size = branch.value_size;
   Status status = branch.interruption.ok() ? ExecuteInContext(context) : OkStatus();

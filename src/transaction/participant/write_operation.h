@@ -58,6 +58,7 @@ class WriteOperation : public Operation {
 
   const CachedProgramPointer program_;  // Null for UpgradeLocks.
   std::string write_conflicts_;
+  WriteContext::LargeRowReaders large_row_readers_;
   size_t unfinished_count_;
   Status status_;
   size_t failed_index_ = 0;  // The target that has set `status_`.

@@ -112,17 +112,24 @@ def start_small_cluster_with_large_rows(start_cluster, row_count):
     return cluster
 
 
-@known_bug("journal/bugs/open/writes-of-large-rows-exceed-memory.md", is_deterministic=False)
 def test_update_of_several_large_rows_fits_in_the_budget(start_cluster):
     with start_small_cluster_with_large_rows(start_cluster, 12).connect() as connection:
-        update = "UPDATE d.t SET slug = slug + 100"
-        number = get_error_number(connection, update, OVERLOAD_ERRORS)
-    assert_known_bug_fixed(number == 0, f"the UPDATE gets error {number}")
+        write_with_retries(connection, "UPDATE d.t SET slug = id + 100")
+        assert query(connection, "SELECT MIN(slug), COUNT(*) FROM d.t") == [(100, 12)]
 
 
-@known_bug("journal/bugs/open/writes-of-large-rows-exceed-memory.md", is_deterministic=False)
 def test_deletion_of_large_rows_keeps_the_leaves_within_their_limit(start_cluster):
     cluster = start_small_cluster_with_large_rows(start_cluster, 30)
     with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
-        get_error_number(connection, "DELETE FROM d.t", OVERLOAD_ERRORS)
+        write_with_retries(connection, "DELETE FROM d.t")
+        assert query(connection, "SELECT id FROM d.t") == []
+    assert max(peaks.values()) <= 1, peaks
+
+
+@known_bug("journal/bugs/open/large-rows-in-many-runs.md", is_deterministic=False)
+def test_deletion_after_an_update_of_large_rows_keeps_to_the_limit(start_cluster):
+    cluster = start_small_cluster_with_large_rows(start_cluster, 24)
+    with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
+        for sql in ("UPDATE d.t SET slug = id + 100", "DELETE FROM d.t"):
+            get_error_number(connection, sql, OVERLOAD_ERRORS)
     assert_known_bug_fixed(max(peaks.values()) <= 1, f"the peaks are {peaks} of the limit")

@@ -197,6 +197,19 @@ TEST_F(SpillingTest, TransactionReadsManyRowsThatItHasUpdatedAfterTheirInsertion
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(n), MIN(LENGTH(note)) FROM orders"), "1599,3198,12000");
 }
 
+// An expected failure: see the cost in journal/bugs/fixed/limits/own-write-read-exceeds-memory.md.
+TEST_F(SpillingTest, KeysOfUpdatedRowsThatAnotherHasInsertedMustFitInMemory) {
+  ASSERT_EQ(Query("CREATE TABLE orders (id VARBINARY(3000) PRIMARY KEY, customer INT, n INT, SHARD "
+                  "KEY (customer))"),
+            "OK");
+  ASSERT_EQ(Query("START TRANSACTION WITH CONSISTENT SNAPSHOT"), "OK");
+  ASSERT_THAT(ConnectAs(1, "root")->Query("INSERT INTO orders SELECT note, a, 1 FROM t"),
+              testing::StartsWith("OK 1600"));
+  ASSERT_THAT(Query("UPDATE orders SET n = 2"), testing::StartsWith("OK 1600"));
+  SetMemoryBudget(GetReservedMemory() + 2 * kSmallBudget);
+  EXPECT_THAT(Query("SELECT SUM(n) FROM orders"), IsError(1041));
+}
+
 TEST_F(SpillingTest, FullDiskFailsOnlyTheStatement) {
   SetMemoryBudget(kSmallBudget);
   aggregators_.cluster().GetAggregator(0).host().disk().SetNearlyFull(true);

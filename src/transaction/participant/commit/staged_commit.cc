@@ -1,5 +1,6 @@
 #include "transaction/participant/commit/staged_commit.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -35,6 +36,27 @@ std::string MakePartKey(TransactionId id, uint64_t part_index) {
 void ReportUnreadableWrites(const ShardState& shard, Partition& partition, const Status& status) {
   partition.ReportReadError(status).IgnoreError();
   if (!HasErrorCode(status, errors::kCorruption)) shard.environment.runtime->Terminate(status);
+}
+
+// Both copies of a partition hold a large row several times while it is applied. So the branches of
+// a transaction with such rows take turns, in the order of their partitions.
+void WaitForPrecedingBranch(ShardState& shard, const Branch& branch) {
+  const auto has_large_rows = [&](const access::TableVersion& table) {
+    return shard.large_row_tables.contains(table.table_id);
+  };
+  if (std::ranges::none_of(branch.tables, has_large_rows)) return;
+  const auto is_applying = [](const Branch& other) {
+    return other.is_staged && other.state() == Branch::State::kEndPending &&
+           other.partition->is_writable() && !other.partition->pipeline().IsStalled();
+  };
+  // The other branches get their outcome in the same turn.
+  io::YieldFiber();
+  BranchPointer preceding;
+  for (const BranchPointer& other : shard.branches.ListTransaction(branch.id)) {
+    if (other->partition->id() < branch.partition->id() && is_applying(*other)) preceding = other;
+  }
+  while (preceding != nullptr && is_applying(*preceding) && branch.partition->is_writable())
+    io::SleepFiber(kBacklogPollPeriod);
 }
 
 }  // namespace
@@ -142,6 +164,8 @@ Status StagedCommitter::StageBatch(Branch& branch) {
 
 bool StagedCommitter::ApplyWrites(Branch& branch) {
   branch.partition->versions().StartApplying(*branch.write_set);
+  WaitForPrecedingBranch(shard_, branch);
+  if (!branch.partition->is_writable()) return false;
   PendingPart part;
   if (branch.spilled_runs != nullptr && !ApplyRuns(branch, part)) return false;
   std::vector<Mutation> mutations;
