@@ -128,12 +128,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
 - [Table definitions and the variables of loads use the default collation (open)](bugs/open/definitions-and-loads-use-default-collation.md)
+- [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
 - [A dump can have constraints that MySQL refuses (open)](bugs/open/dump-has-constraints-that-mysql-refuses.md)
 - [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [A full-text search takes a dotted capital I as an accented letter (open)](bugs/open/fulltext-word-with-dotted-i.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
-- [Large commits on a nearly full disk stop a leaf (open)](bugs/open/large-commits-fill-disk.md)
+- [Compactions and writes of large rows take uncounted memory (open)](bugs/open/large-rows-in-many-runs.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
@@ -153,11 +154,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The binary log ignores sql_log_bin (open)](bugs/open/sql-log-bin-has-no-effect.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [An undo statement changes the type of a JSON `TIMESTAMP` outside the range in UTC (open)](bugs/open/undo-changes-type-of-json-timestamp.md)
-- [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
 - [The upgrade of generated values fails on a negative difference of unsigned columns (open)](bugs/open/upgrade-job-refuses-negative-difference.md)
-- [Long keys of a materialized view take memory outside the budget (open)](bugs/open/view-keys-take-memory.md)
-- [The merge of a large value takes a leaf's whole budget (open)](bugs/open/view-merge-takes-whole-budget.md)
-- [Writes of several rows of 5 MB exceed the memory of a small leaf (open)](bugs/open/writes-of-large-rows-exceed-memory.md)
 
 ## Fixed bugs: archive
 
@@ -359,14 +356,18 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Table files took the descriptors that the log needs](bugs/fixed/limits/table-files-exhaust-descriptors.md)
 - [The members and texts of temporary tables were not charged](bugs/fixed/limits/temporary-table-members-were-not-charged.md)
 - [Wide commits, takeovers and paused scans took a leaf past its memory limit](bugs/fixed/limits/uncharged-leaf-memory.md)
+- [Function calls ran for minutes and blocked other clients](bugs/fixed/limits/uninterruptible-function.md)
 - [Unread results of many leaves exceeded the memory limit](bugs/fixed/limits/unread-fan-out-memory.md)
 - [An update of 18 MB exceeded a budget of 32 MiB](bugs/fixed/limits/update-holds-rows-three-times.md)
 - [The expressions of a materialized view ignored the memory limit and blocked the event loop](bugs/fixed/limits/view-expressions-ran-without-a-host.md)
 - [A view with `MAX` of long texts kept them in the leaves' memory](bugs/fixed/limits/view-keys-stayed-in-memory.md)
+- [Long keys of a materialized view took memory outside the budget](bugs/fixed/limits/view-keys-take-memory.md)
 - [The merge of a materialized view needed more memory than the leaf had](bugs/fixed/limits/view-merge-exceeded-memory.md)
+- [The merge of a large value took a leaf's whole budget](bugs/fixed/limits/view-merge-takes-whole-budget.md)
 - [Thousands of waiting statements took an aggregator past its memory limit](bugs/fixed/limits/waiting-statements-leave-no-slack.md)
 - [One SELECT overflowed the stack](bugs/fixed/limits/window-stack-overflow.md)
 - [A write during `ALTER TABLE` evaluated the new columns on the event loop](bugs/fixed/limits/write-during-alter-blocked-the-event-loop.md)
+- [Writes of several rows of 5 MB exceeded the memory of a small leaf](bugs/fixed/limits/writes-of-large-rows-exceed-memory.md)
 
 ## Fixed bugs: operations
 
@@ -785,6 +786,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A failing disk gave a spilled transaction an error that is not retryable](bugs/fixed/storage/failed-disk-error-is-not-retryable.md)
 - [The ingestions of a load kept flushes waiting](bugs/fixed/storage/ingestions-starve-flushes.md)
 - [On nearly full disks, a large commit never ended](bugs/fixed/storage/large-commit-on-full-disks.md)
+- [Large commits on nearly full disks stopped both leaves of a pair](bugs/fixed/storage/large-commits-fill-disk.md)
 - [A damaged footer kept a leaf with a half-full disk from starting](bugs/fixed/storage/lsm-salvage-lacks-space.md)
 - [A damaged file changed the storage engine of a leaf with one thread](bugs/fixed/storage/quarantine-changes-engine.md)
 - [One damaged block cost all only copies of a shard](bugs/fixed/storage/quarantine-of-only-copies.md)
