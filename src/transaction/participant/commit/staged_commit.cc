@@ -26,12 +26,6 @@ constexpr int kMaxReadRetryCount = 100;
 constexpr size_t kMutationCost = 512;
 constexpr Duration kBacklogPollPeriod = 10ms;
 
-std::string MakePartKey(TransactionId id, uint64_t part_index) {
-  std::string key = MakeStagingPrefix(id);
-  ByteWriter(&key).WriteVarint(part_index);
-  return key;
-}
-
 // Only another copy of the partition can continue.
 void ReportUnreadableWrites(const ShardState& shard, Partition& partition, const Status& status) {
   partition.ReportReadError(status).IgnoreError();
@@ -154,7 +148,7 @@ Status StagedCommitter::StageBatch(Branch& branch) {
               &record);
   for (uint64_t i = 0; i < branch.staged_part_count; ++i, record.clear()) {
     TL_RETURN_IF_ERROR(CheckCommitSpace(shard_, branch));
-    AppendMutation(Mutation{Mutation::Kind::kPut, MakePartKey(branch.id, i),
+    AppendMutation(Mutation{Mutation::Kind::kPut, MakeStagedPartKey(branch.id, i),
                             batch.substr(i * part_size, part_size)},
                    &record);
     if (!AppendStagedPart(branch, i, record)) return MakeLostBranchError(partition_id);
@@ -296,23 +290,13 @@ std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(ShardState& shard, Part
     write_set->spilled_runs = OpenStagedRuns(*shard.store, partition.id(), id, staged);
     return write_set;
   }
-  const uint64_t part_count = staged.part_count;
-  std::string batch;
-  std::string part;
-  for (uint64_t i = 0; i < part_count; ++i) {
-    const StatusOr<bool> exists =
-        shard.store->Get(partition.id(), MakePartKey(id, i), storage::ReadMode::kBlocking, &part);
-    if (!exists.value_or(false)) {
-      const Status status = exists.ok() ? MakeError(errors::kCorruption,
-                                                    "part {} of a staged transaction is missing", i)
-                                        : exists.status();
-      ReportUnreadableWrites(shard, partition, status);
-      return nullptr;
-    }
-    if (i == 0) batch.reserve(part_count * part.size());
-    batch.append(part);
+  StatusOr<std::string> batch =
+      ReadStagedBatch(*shard.store, partition.id(), id, staged.part_count);
+  if (!batch.ok()) {
+    ReportUnreadableWrites(shard, partition, batch.status());
+    return nullptr;
   }
-  auto write_set = std::make_shared<WriteSet>(id, std::move(batch));
+  auto write_set = std::make_shared<WriteSet>(id, *std::move(batch));
   write_set->BuildIndex();
   return write_set;
 }
@@ -326,7 +310,7 @@ std::string StagedCommitter::EncodeRemoval(TransactionId id, uint64_t part_count
     return batch;
   }
   for (uint64_t i = 0; i < part_count; ++i) {
-    AppendMutation(Mutation{Mutation::Kind::kDelete, MakePartKey(id, i)}, &batch);
+    AppendMutation(Mutation{Mutation::Kind::kDelete, MakeStagedPartKey(id, i)}, &batch);
   }
   return batch;
 }
