@@ -10,10 +10,11 @@
 namespace twinleaf::execution {
 namespace {
 
-StatementResult MakeResult(const WriteCounts& counts, const StatementContext& context) {
+StatementResult MakeResult(const WriteCounts& counts, bool is_delete,
+                           const StatementContext& context) {
   const uint64_t matched_count = counts.changed + counts.unchanged + counts.ignored;
   const uint64_t updated_count =
-      context.count_found_rows && counts.deleted == 0 ? matched_count : counts.changed;
+      context.count_found_rows && !is_delete ? matched_count : counts.changed;
   return {.affected_rows = counts.deleted + updated_count,
           .matched_rows = matched_count,
           .changed_rows = counts.changed};
@@ -25,7 +26,8 @@ class LeafModifyBody : public StatementBody {
   LeafModifyBody(const plan::Modify& node, const plan::Remote& remote, OperatorBuilder& builder)
       : remote_(remote),
         call_(remote_, MakeFragment(node, remote), builder),
-        is_ignore_(node.is_ignore) {
+        is_ignore_(node.is_ignore),
+        is_delete_(node.is_delete) {
     builder.CountCall(/*is_repeated=*/remote.route.lookup != nullptr);
   }
 
@@ -34,7 +36,7 @@ class LeafModifyBody : public StatementBody {
     TL_ASSIGN_OR_RETURN(const CallResultPointer result, call_.Start(frame, /*is_last=*/true));
     WriteCounts counts;
     TL_RETURN_IF_ERROR(ReadWriteCounts(*result, frame, counts));
-    return MakeResult(counts, *frame.statement());
+    return MakeResult(counts, is_delete_, *frame.statement());
   }
 
  private:
@@ -50,6 +52,7 @@ class LeafModifyBody : public StatementBody {
   plan::Remote remote_;
   RoutedCall call_;
   bool is_ignore_;
+  const bool is_delete_;
 };
 
 // The aggregator reads the locked rows, and sends the mutations.
@@ -60,7 +63,8 @@ class AggregatorModifyBody : public StatementBody {
       : graph_(std::move(graph)),
         program_(graph_.MakeProgram()),
         modification_(node, std::move(tables), builder),
-        is_ignore_(node.is_ignore) {
+        is_ignore_(node.is_ignore),
+        is_delete_(node.is_delete) {
     builder.CountCall(/*is_repeated=*/true);
   }
 
@@ -71,7 +75,7 @@ class AggregatorModifyBody : public StatementBody {
     WriteCounts counts;
     TL_RETURN_IF_ERROR(modification_.Run(frame, entries, counts));
     TL_RETURN_IF_ERROR(entries.Finish());
-    return MakeResult(counts, *frame.statement());
+    return MakeResult(counts, is_delete_, *frame.statement());
   }
 
  private:
@@ -79,6 +83,7 @@ class AggregatorModifyBody : public StatementBody {
   ProgramPointer program_;
   Modification modification_;
   bool is_ignore_;
+  const bool is_delete_;
 };
 
 }  // namespace

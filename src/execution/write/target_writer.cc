@@ -152,18 +152,27 @@ Status TargetWriter::LockFormerKey(RowView row) {
 
 Status TargetWriter::UpdateRow(RowView old_row, uint64_t row_number) {
   TL_RETURN_IF_ERROR(Assign(target_.assignments, row_number));
-  if (IsRowInSlots(old_row)) {
-    // The same inputs give another generated value in another time zone.
+  bool is_changed = !IsRowInSlots(old_row);
+  if (!is_changed) {
+    // The same inputs give another generated value in another time zone. MySQL stores no VIRTUAL
+    // value, so that is no change. It is written only if the statement names its column.
+    bool is_refreshed = false;
     for (const plan::Assignment& assignment : target_.automatic_assignments) {
-      if (target_.table->columns[assignment.column].IsGenerated())
-        TL_RETURN_IF_ERROR(Assign({&assignment, 1}, row_number));
+      const uint32_t position = assignment.column;
+      const catalog::Column& column = target_.table->columns[position];
+      if (!column.IsGenerated()) continue;
+      TL_RETURN_IF_ERROR(Assign({&assignment, 1}, row_number));
+      if (IsUnchangedValue(frame_[target_.row[position]], old_row[position])) continue;
+      is_changed |= !column.IsVirtual();
+      is_refreshed |=
+          std::ranges::count(target_.assignments, position, &plan::Assignment::column) != 0;
     }
-    if (target_.automatic_assignments.empty() || IsRowInSlots(old_row)) {
+    if (!is_changed && !is_refreshed) {
       ++counts_.unchanged;
       return LockFormerKey(old_row);
     }
   }
-  TL_RETURN_IF_ERROR(Assign(target_.automatic_assignments, row_number));
+  if (is_changed) TL_RETURN_IF_ERROR(Assign(target_.automatic_assignments, row_number));
   TL_ASSIGN_OR_RETURN(const bool is_valid, CompleteRow(row_number, /*is_insertion=*/false));
   if (!is_valid) return OkStatus();
   const Row new_row = LoadRow();
