@@ -1,5 +1,6 @@
 #include "binder/created_text.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -35,6 +36,22 @@ std::optional<Collation> FindMissingCollation(const Expression& value, const Bin
   return is_utf8mb3 ? Collation::kUtf8mb3GeneralCi : collation;
 }
 
+// The rules of coercion must still recognize a text that also stands for a number or a time.
+bool StandsForOtherType(const Expression& value) {
+  return value->IsCall({FunctionId::kDateAdd, FunctionId::kDateSub, FunctionId::kAddtime,
+                        FunctionId::kSubtime}) ||
+         MakeFunctionSpecificOperand(value, expression::Conversion::kDouble) != nullptr;
+}
+
+// COLLATE or CAST would make the collation prevail over that of a column.
+StatusOr<Expression> ApplyCollation(Expression value, Collation collation) {
+  return expression::MakeCall(
+      FunctionId::kConcat,
+      {std::move(value),
+       expression::MakeConstant(Value::String(""),
+                                DataType::Varchar(0, collation).WithNullable(false))});
+}
+
 }  // namespace
 
 StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingState& state) {
@@ -44,24 +61,24 @@ StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingSta
       (state.view != nullptr && state.view->materialized_table_id != 0)) {
     return value;
   }
-  // The rules of coercion must still recognize a text that also stands for a number or a time.
-  if (value->IsCall({FunctionId::kDateAdd, FunctionId::kDateSub, FunctionId::kAddtime,
-                     FunctionId::kSubtime}) ||
-      MakeFunctionSpecificOperand(value, expression::Conversion::kDouble) != nullptr) {
-    return value;
-  }
+  if (StandsForOtherType(value)) return value;
   return ApplyConnectionCollationToText(std::move(value), state);
 }
 
 StatusOr<Expression> ApplyConnectionCollationToText(Expression value, const BindingState& state) {
   const std::optional<Collation> collation = FindMissingCollation(value, state);
   if (!collation) return value;
-  // COLLATE or CAST would make the collation prevail over that of a column.
-  return expression::MakeCall(
-      FunctionId::kConcat,
-      {std::move(value),
-       expression::MakeConstant(Value::String(""),
-                                DataType::Varchar(0, *collation).WithNullable(false))});
+  return ApplyCollation(std::move(value), *collation);
+}
+
+Status ApplyDefinitionCollation(ExpressionList& operands, const BindingState& state) {
+  const auto is_plain_text = [](const Expression& operand) {
+    return IsCreatedText(operand) && !StandsForOtherType(operand);
+  };
+  if (state.stored_expression_depth == 0 || !std::ranges::all_of(operands, is_plain_text))
+    return OkStatus();
+  TL_ASSIGN_OR_RETURN(operands[0], ApplyCollation(operands[0], Collation::kUtf8mb4GeneralCi));
+  return OkStatus();
 }
 
 Collation GetResultCollation(const Output& output, const BindingState& state) {

@@ -18,6 +18,10 @@ StatusOr<Expression> ApplyConnectionCollationToText(Expression value, const Bind
 // Returns the collation that this gives to `output` of a statement.
 Collation GetResultCollation(const Output& output, const BindingState& state);
 
+// Call it for the `operands` of a comparison. If they are all such texts in the definition of a
+// table, it makes them compare as in MySQL's utf8mb3_general_ci, which ignores trailing spaces.
+Status ApplyDefinitionCollation(ExpressionList& operands, const BindingState& state);
+
 // Returns the argument of ApplyConnectionCollation() that gave `value`, or else `value`.
 const Expression& RemoveConnectionCollation(const Expression& value);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "binder/created_text.h"
 #include "binder/fulltext_match.h"
 #include "binder/function_binder.h"
 #include "binder/literals.h"
@@ -73,7 +74,7 @@ StatusOr<Expression> ExpressionBinder::BindCondition(const sql::Expression& node
   }
   TL_ASSIGN_OR_RETURN(Expression condition, BindInContext(node, {DataType::BigInt()}, scope));
   if (!state_.relevances.empty()) {
-    TL_ASSIGN_OR_RETURN(condition, ConvertRelevanceTest(condition));
+    TL_ASSIGN_OR_RETURN(condition, ConvertRelevanceTest(condition, state_));
   }
   if (is_below_or || !condition->IsCall(FunctionId::kIsNull) || node.arguments.size() != 1 ||
       node.arguments[0]->kind != Kind::kColumn) {
@@ -323,6 +324,8 @@ StatusOr<Expression> ExpressionBinder::BindCall(FunctionId function, const sql::
   TL_RETURN_IF_ERROR(state_.AddLiteralChecks(function, arguments));
   variables_.FoldNullVariables(function, arguments);
   TL_RETURN_IF_ERROR(MatchWindowScale(function, scope, arguments));
+  if (function == FunctionId::kBetween)
+    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(arguments, state_));
   return MakeCoercedCall(function, std::move(arguments), state_.IsStored());
 }
 
@@ -341,6 +344,7 @@ StatusOr<std::vector<ExpressionList>> ExpressionBinder::BindComparedRows(
     TL_RETURN_IF_ERROR(
         state_.AddLiteralChecks(rows.size() > 2 ? FunctionId::kIn : FunctionId::kEqual, fields));
     TL_RETURN_IF_ERROR(MatchWindowScale(FunctionId::kEqual, scope, fields));
+    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(fields, state_));
     for (size_t row = 0; row < rows.size(); ++row) rows[row][i] = std::move(fields[row]);
   }
   return rows;

@@ -8,6 +8,7 @@
 #include "binder/enum_extrema.h"
 #include "binder/expression_binder.h"
 #include "binder/json_table_binder.h"
+#include "binder/operators.h"
 #include "binder/query_binder.h"
 #include "binder/quotient_digits.h"
 #include "sql/parser.h"
@@ -71,7 +72,7 @@ StatusOr<ExpressionList> MergeColumns(const std::vector<std::string>& names, Nam
       operands.push_back(column->value);
     }
     TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
-                        expression::MakeCall(FunctionId::kEqual, std::move(operands)));
+                        MakeEquality(FunctionId::kEqual, std::move(operands)));
   }
   const auto is_merged = [&](const ScopeColumn& column) {
     return std::ranges::any_of(

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "binder/expression_binder.h"
+#include "binder/literals.h"
 #include "expression/fulltext/fulltext_functions.h"
 #include "types/conversion.h"
 
@@ -83,6 +84,18 @@ StatusOr<Expression> MakeMatchTest(const Expression& relevance) {
   return MakeCall(FunctionId::kFulltextMatch, std::move(arguments));
 }
 
+// Returns whether the search can have the operator < or ~, so that a found row can have the
+// `relevance` 0.
+bool MayLowerRelevance(const Expression& relevance, BindingState& state) {
+  const ExpressionList& arguments = relevance->arguments();
+  if ((arguments[fulltext::kModeArgument]->constant().GetInt() & fulltext::kBooleanMode) == 0)
+    return false;
+  const std::optional<Value> text =
+      EvaluateWhileBinding(arguments[fulltext::kSearchArgument], state);
+  return !text || (text->kind() == ValueKind::kString &&
+                   text->GetString().find_first_of("<~") != std::string_view::npos);
+}
+
 }  // namespace
 
 StatusOr<Expression> BindMatch(const sql::Expression& node, Scope& scope,
@@ -105,7 +118,9 @@ StatusOr<Expression> BindMatch(const sql::Expression& node, Scope& scope,
   const catalog::Index& index = table->indexes[position];
   const bool is_boolean = !node.text.empty();
   const Collation collation = table->columns[index.columns[0].position].type.collation;
-  ExpressionList arguments = {text, MakeConstant(Value::Int(is_boolean ? 1 : 0)),
+  const int64_t mode = (is_boolean ? fulltext::kBooleanMode : 0) |
+                       (index.folds_dotted_i ? fulltext::kFoldsDottedI : 0);
+  ExpressionList arguments = {text, MakeConstant(Value::Int(mode)),
                               MakeConstant(Value::Int(static_cast<int64_t>(collation))),
                               MakeConstant(Value::Null())};
   // A syntax error in the search fails the statement even if no row is tested.
@@ -124,8 +139,15 @@ StatusOr<Expression> BindMatch(const sql::Expression& node, Scope& scope,
   return state.relevances.back();
 }
 
-StatusOr<Expression> ConvertRelevanceTest(const Expression& condition) {
-  if (condition->IsCall(FunctionId::kFulltextRank)) return MakeMatchTest(condition);
+StatusOr<Expression> ConvertRelevanceTest(const Expression& condition, BindingState& state) {
+  if (condition->IsCall(FunctionId::kFulltextRank)) {
+    TL_ASSIGN_OR_RETURN(Expression is_found, MakeMatchTest(condition));
+    // Any other search needs no document counts.
+    if (!MayLowerRelevance(condition, state)) return is_found;
+    TL_ASSIGN_OR_RETURN(Expression is_true, MakeCall(FunctionId::kNotEqual,
+                                                     {condition, MakeConstant(Value::Double(0))}));
+    return MakeCall(FunctionId::kAnd, {std::move(is_found), std::move(is_true)});
+  }
   const bool is_reversed = condition->IsCall({FunctionId::kLess, FunctionId::kLessOrEqual});
   if (!is_reversed && !condition->IsCall({FunctionId::kGreater, FunctionId::kGreaterOrEqual}))
     return condition;

@@ -20,7 +20,7 @@ StatusOr<Expression> BindMatch(const sql::Expression& node, Scope& scope,
 
 // Returns an equivalent of the term `condition` of a filter, for which an index can find the rows
 // if it requires a positive relevance.
-StatusOr<Expression> ConvertRelevanceTest(const Expression& condition);
+StatusOr<Expression> ConvertRelevanceTest(const Expression& condition, BindingState& state);
 
 // Orders the rows by descending relevance, as MySQL does if WHERE has a MATCH and nothing else
 // orders them.

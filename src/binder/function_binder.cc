@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "binder/created_text.h"
 #include "binder/expression_binder.h"
+#include "binder/json_scalar.h"
 #include "binder/quotient_digits.h"
 #include "binder/variable_binder.h"
 #include "binder/window_binder.h"
@@ -84,6 +85,7 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
     return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", node.name);
   }
   TL_ASSIGN_OR_RETURN(ExpressionList arguments, expressions_.BindList(node.arguments, scope));
+  if (node.name == kJsonScalarFunctionName) return BindJsonScalar(arguments, state_);
   const FunctionId function = expression::FindFunctionId(node.name);
   if (expression::kJsonFunctions.Contains(function))
     ConvertStoredPredicates(node.arguments, arguments);
@@ -108,6 +110,8 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
   TL_RETURN_IF_ERROR(state_.AddLiteralChecks(function, arguments));
   variables_.FoldNullVariables(function, arguments);
   TL_RETURN_IF_ERROR(MatchWindowScale(function, scope, arguments));
+  if (function == FunctionId::kStrcmp || function == FunctionId::kField)
+    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(arguments, state_));
   // Only a table's checks need JSON_VALID() to parse bytes.
   const bool is_stored =
       state_.IsStored() && (function != FunctionId::kJsonValid || state_.view_depth == 0);

@@ -104,4 +104,14 @@ StatusOr<Expression> BindParameter(const sql::Expression& node, BindingState& st
              : expression::MakeLiteralParameter(index, std::move(type));
 }
 
+std::optional<Value> EvaluateWhileBinding(const Expression& value, BindingState& state) {
+  if (value->HasAny(~unsigned{expression::kUsesParameters})) return std::nullopt;
+  if (value->HasAny(expression::kUsesParameters)) state.properties.is_cacheable = false;
+  expression::EvaluationContext evaluation;
+  evaluation.parameters = state.context.parameters;
+  Value result;
+  if (!EvaluateIfShort(*value, evaluation, &result).ok()) return std::nullopt;
+  return result;
+}
+
 }  // namespace twinleaf::binder

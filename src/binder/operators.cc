@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "expression/coercion/coercion.h"
+#include "types/migrations/legacy_collations.h"
 
 namespace twinleaf::binder {
 namespace {
@@ -65,9 +66,31 @@ StatusOr<Expression> CombineTerms(FunctionId function, ExpressionList terms, boo
   return MakeCoercedCall(function, std::move(terms), is_stored);
 }
 
+bool HaveDifferentWeights(const Expression& left, const Expression& right) {
+  return left->type().IsString() && right->type().IsString() &&
+         left->coercibility() == right->coercibility() &&
+         AreDifferentVersions(left->type().collation, right->type().collation);
+}
+
+StatusOr<Expression> MakeEquality(FunctionId function, ExpressionList operands) {
+  const bool is_inequality = function == FunctionId::kNotEqual;
+  TL_ASSIGN_OR_RETURN(Expression result, MakeCall(function, operands));
+  if (!HaveDifferentWeights(operands[0], operands[1])) return result;
+  for (Expression& operand : operands) {
+    const DataType& type = operand->type();
+    operand = expression::MakeCast(
+        operand, DataType::Varchar(kLongTextLength, GetCurrentVersion(type.collation)));
+  }
+  TL_ASSIGN_OR_RETURN(Expression current_result, MakeCall(function, std::move(operands)));
+  return MakeCall(is_inequality ? FunctionId::kOr : FunctionId::kAnd,
+                  {std::move(result), std::move(current_result)});
+}
+
 StatusOr<Expression> CompareRows(Operator op, const ExpressionList& left,
                                  const ExpressionList& right, bool is_stored) {
   if (left.size() != right.size()) return MakeOperandError(left.size());
+  const bool is_equality =
+      op == Operator::kEqual || op == Operator::kNullSafeEqual || op == Operator::kNotEqual;
   const auto compare_fields = [&](FunctionId function, size_t index) {
     ExpressionList fields = {left[index], right[index]};
     // Rows are ordered by the text of a TIME, if the other field is text.
@@ -76,10 +99,12 @@ StatusOr<Expression> CompareRows(Operator op, const ExpressionList& left,
         fields[side] = expression::MakeCast(fields[side], DataType::Varchar(kLongTextLength));
       }
     }
+    if (is_equality && HaveDifferentWeights(fields[0], fields[1]))
+      return MakeEquality(function, std::move(fields));
     return MakeCoercedCall(function, std::move(fields), is_stored);
   };
   const FunctionId function = GetOperatorFunction(op);
-  if (op == Operator::kEqual || op == Operator::kNullSafeEqual || op == Operator::kNotEqual) {
+  if (is_equality) {
     ExpressionList terms(left.size());
     for (size_t i = 0; i < left.size(); ++i) {
       TL_ASSIGN_OR_RETURN(terms[i], compare_fields(function, i));

@@ -20,6 +20,13 @@ StatusOr<Expression> CombineTerms(expression::FunctionId function, ExpressionLis
 StatusOr<Expression> CompareRows(sql::Operator op, const ExpressionList& left,
                                  const ExpressionList& right, bool is_stored);
 
+// Returns whether one operand has a collation of release 0.2.0, and the other its successor.
+bool HaveDifferentWeights(const Expression& left, const Expression& right);
+
+// Returns =, <> or <=> of two `operands`. If they have different weights, they are
+// equal only if both weights say so, because a join can use the index of either.
+StatusOr<Expression> MakeEquality(expression::FunctionId function, ExpressionList operands);
+
 // Returns a text that identifies how rows are nested in `node`, which is empty if none are.
 std::string FormatNesting(const sql::Expression& node);
 

@@ -1,6 +1,7 @@
 #include "binder/subquery_binder.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "binder/expression_binder.h"
@@ -115,7 +116,9 @@ StatusOr<Expression> SubqueryBinder::BindQuantified(const sql::Expression& node,
   TL_ASSIGN_OR_RETURN(subquery.value, CompareRows(is_not_in ? Operator::kEqual : node.op, left,
                                                   right, state_.IsStored()));
   if (is_not_in || (!node.is_all && node.op == Operator::kEqual)) {
-    subquery.in_operands = std::move(left);
+    // A set of keys has only one kind of weights.
+    if (std::ranges::equal(left, right, std::not_fn(HaveDifferentWeights)))
+      subquery.in_operands = std::move(left);
   } else if (node.is_all) {
     TL_ASSIGN_OR_RETURN(subquery.value, MakeCall(FunctionId::kNot, {subquery.value}));
   }

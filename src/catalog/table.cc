@@ -89,6 +89,7 @@ void EncodeIndex(const Index& index, stored::Index& output) {
   output.set_routing_part_count(index.routing_part_count);
   output.set_is_fulltext(index.is_fulltext);
   output.set_is_invisible(index.is_invisible);
+  output.set_folds_dotted_i(index.folds_dotted_i);
   output.set_state(static_cast<uint32_t>(index.state));
   output.set_comment(index.comment);
   if (!index.shadow.has_value()) return;
@@ -119,6 +120,7 @@ Index DecodeIndex(const stored::Index& input) {
   index.routing_part_count = input.routing_part_count();
   index.is_fulltext = input.is_fulltext();
   index.is_invisible = input.is_invisible();
+  index.folds_dotted_i = input.folds_dotted_i();
   if (!input.has_shadow()) return index;
   const stored::ShadowLayout& shadow = input.shadow();
   index.shadow = {.stores_rows = shadow.stores_rows(),
@@ -396,6 +398,7 @@ std::string EncodeTable(const Table& table) {
     stored_settings.set_refuses_zero_dates(settings->refuses_zero_dates);
     stored_settings.set_refuses_zero_date_parts(settings->refuses_zero_date_parts);
     stored_settings.set_adjusts_invalid_values(settings->adjusts_invalid_values);
+    stored_settings.set_copies_bytes_of_bits(settings->copies_bytes_of_bits);
   }
   return SerializeEntry(output);
 }
@@ -439,9 +442,12 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   if (input.has_change_settings()) {
     const stored::ChangeSettings& settings = input.change_settings();
     TL_ASSIGN_OR_RETURN(const TimeZone time_zone, TimeZone::Find(settings.time_zone()));
-    table->change_settings = {time_zone, WallTime(Duration(settings.statement_time_nanoseconds())),
-                              settings.refuses_zero_dates(), settings.refuses_zero_date_parts(),
-                              settings.adjusts_invalid_values()};
+    table->change_settings = {time_zone,
+                              WallTime(Duration(settings.statement_time_nanoseconds())),
+                              settings.refuses_zero_dates(),
+                              settings.refuses_zero_date_parts(),
+                              settings.adjusts_invalid_values(),
+                              settings.copies_bytes_of_bits()};
   }
   if (!HasValidPositions(*table)) {
     return MakeError(errors::kCorruption, "Table '{}' has an invalid key definition", table->name);

@@ -161,6 +161,8 @@ struct Index {
   bool is_fulltext = false;
   // INVISIBLE: writers maintain it and constraints use it, but queries do not.
   bool is_invisible = false;
+  // Of a full-text index: see fulltext::WordRules. Since cluster version 6.
+  bool folds_dotted_i = false;
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull };
@@ -200,6 +202,8 @@ struct ChangeSettings {
   bool refuses_zero_dates = false;
   bool refuses_zero_date_parts = false;
   bool adjusts_invalid_values = false;  // As INSERT IGNORE does.
+  // A BIT becomes a TEXT or BLOB with its bytes, not its digits. Since cluster version 6.
+  bool copies_bytes_of_bits = false;
 };
 
 // What a version replaces, if that keeps it from being used beside the previous version. The job

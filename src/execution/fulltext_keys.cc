@@ -32,7 +32,8 @@ FulltextKeys::FulltextKeys(const catalog::Table& table, const catalog::Index& in
   document_key_ += row_key_;
   for (const catalog::IndexColumn& part : index.columns) {
     if (row[part.position].kind() != ValueKind::kString) continue;
-    AddWords(row[part.position].GetString(), table.columns[part.position].type.collation);
+    AddWords(row[part.position].GetString(),
+             {table.columns[part.position].type.collation, index.folds_dotted_i});
   }
   if (!IsStepInterrupted()) SortWords();
 }
@@ -50,7 +51,7 @@ std::string_view FulltextKeys::GetWordAt(size_t offset) const {
   return {word, offset == 0 ? 0 : std::strlen(word) + 1};
 }
 
-void FulltextKeys::AddWords(std::string_view text, Collation collation) {
+void FulltextKeys::AddWords(std::string_view text, fulltext::WordRules rules) {
   absl::flat_hash_set<std::string_view> known_words;
   InterruptionPoller poller;
   fulltext::Word word;
@@ -61,7 +62,7 @@ void FulltextKeys::AddWords(std::string_view text, Collation collation) {
                               : known_words.contains(word.text);
     if (is_known) continue;
     offsets_.push_back(word_keys_.size());
-    fulltext::AppendWordKey(word, collation, &word_keys_);
+    fulltext::AppendWordKey(word, rules, &word_keys_);
     ChargeMemory();
   }
 }

@@ -8,6 +8,7 @@
 
 #include "base/node_memory.h"
 #include "catalog/table.h"
+#include "expression/fulltext/words.h"
 #include "types/value.h"
 
 namespace twinleaf::execution {
@@ -29,7 +30,7 @@ class FulltextKeys {
   void GetKey(size_t index, std::string* key) const;
 
  private:
-  void AddWords(std::string_view text, Collation collation);
+  void AddWords(std::string_view text, fulltext::WordRules rules);
   std::string_view GetWordAt(size_t offset) const;
   void SortWords();
   void ChargeMemory();

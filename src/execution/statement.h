@@ -52,6 +52,7 @@ struct ReservedIds {
   catalog::StorageId sequence_id = 0;
   uint64_t first_row_index = 0;
   uint64_t first_id = 0;
+  uint64_t next_id = 0;  // After those that the last batch has used.
 };
 
 struct BatchIds {

@@ -44,12 +44,19 @@ std::string HideFromMysql(std::string_view clause) {
   return fmt::format("/*!{} {} */", sql::kTwinleafCommentVersion, clause);
 }
 
-// Returns a column name for the clause of HideFromMysql(). MySQL ignores quotes while it skips a
-// comment, so a name with a comment delimiter becomes a hexadecimal literal.
+// MySQL ignores quotes while it skips a comment.
+bool HasCommentDelimiter(const std::string& text) {
+  return text.find("*/") != std::string::npos || text.find("/*") != std::string::npos;
+}
+
+// Returns a column name for the clause of HideFromMysql(), if need be as a hexadecimal literal.
 std::string QuoteInComment(const std::string& name) {
-  const bool has_delimiter =
-      name.find("*/") != std::string::npos || name.find("/*") != std::string::npos;
-  return has_delimiter ? "0x" + FormatHex(name) : QuoteIdentifier(name);
+  return HasCommentDelimiter(name) ? "0x" + FormatHex(name) : QuoteIdentifier(name);
+}
+
+std::string FormatConstraintName(const std::string& name, bool is_hidden) {
+  const std::string clause = "CONSTRAINT " + QuoteIdentifier(name);
+  return is_hidden && !HasCommentDelimiter(name) ? HideFromMysql(clause) : clause;
 }
 
 std::string FormatStoredExpression(const std::string& text, Syntax syntax) {
@@ -109,9 +116,9 @@ std::string FormatIndex(const Table& table, const Index& index, Syntax syntax) {
                      index.is_invisible ? " /*!80000 INVISIBLE */" : "");
 }
 
-std::string FormatForeignKey(const Table& table, const catalog::ForeignKey& key) {
+std::string FormatForeignKey(const Table& table, const catalog::ForeignKey& key, bool hides_name) {
   std::string text = fmt::format(
-      "CONSTRAINT {} FOREIGN KEY {} REFERENCES {}{} {}", QuoteIdentifier(key.name),
+      "{} FOREIGN KEY {} REFERENCES {}{} {}", FormatConstraintName(key.name, hides_name),
       FormatColumnNames(table, key.columns, ", "),
       key.parent_database == table.database ? "" : QuoteIdentifier(key.parent_database) + ".",
       QuoteIdentifier(key.parent_table), FormatNames(key.parent_columns, ", "));
@@ -125,29 +132,37 @@ std::string FormatForeignKey(const Table& table, const catalog::ForeignKey& key)
 
 }  // namespace
 
-std::vector<TableElement> ListTableElements(const Table& table, Syntax syntax) {
+std::vector<TableElement> ListTableElements(const Table& table, Syntax syntax,
+                                            const HiddenConstraints& hidden) {
   std::vector<TableElement> elements;
   for (const Index* index : ListIndexes(table)) {
     elements.push_back(
         {FormatIndex(table, *index, syntax),
          IsPrimaryKey(*index) ? "PRIMARY KEY" : "KEY " + QuoteIdentifier(index->name)});
   }
-  const auto add_constraints = [&](const auto& constraints, const char* keyword, auto format) {
+  const auto add_constraints = [&](const auto& constraints, const char* keyword,
+                                   const std::set<std::string>& hidden_names, auto format) {
     const auto first_index = std::ssize(elements);
     for (const auto& constraint : constraints) {
       if (constraint.state != catalog::SchemaState::kPublic) continue;
-      elements.push_back({format(constraint), keyword + QuoteIdentifier(constraint.name), true});
+      const bool is_hidden = hidden_names.contains(constraint.name);
+      elements.push_back({format(constraint, is_hidden), keyword + QuoteIdentifier(constraint.name),
+                          true, is_hidden});
     }
     std::ranges::sort(elements.begin() + first_index, elements.end(), {},
                       &TableElement::definition);
   };
-  add_constraints(table.foreign_keys, "FOREIGN KEY ",
-                  [&](const catalog::ForeignKey& key) { return FormatForeignKey(table, key); });
-  add_constraints(table.checks, "CHECK ", [&](const catalog::CheckConstraint& check) {
-    return fmt::format("CONSTRAINT {} CHECK ({}){}", QuoteIdentifier(check.name),
-                       syntax == Syntax::kPortable ? FormatCheck(check) : check.expression,
-                       check.is_enforced ? "" : " /*!80016 NOT ENFORCED */");
-  });
+  add_constraints(table.foreign_keys, "FOREIGN KEY ", hidden.foreign_keys,
+                  [&](const catalog::ForeignKey& key, bool is_hidden) {
+                    return FormatForeignKey(table, key, hidden.has_foreign_key_names && !is_hidden);
+                  });
+  add_constraints(
+      table.checks, "CHECK ", {}, [&](const catalog::CheckConstraint& check, bool /*is_hidden*/) {
+        return fmt::format("{} CHECK ({}){}",
+                           FormatConstraintName(check.name, hidden.has_check_names),
+                           syntax == Syntax::kPortable ? FormatCheck(check) : check.expression,
+                           check.is_enforced ? "" : " /*!80016 NOT ENFORCED */");
+      });
   return elements;
 }
 
@@ -267,13 +282,19 @@ std::string FormatColumn(const Table& table, const Column& column, TimeZone time
   return text + FormatComment(" COMMENT ", column.comment);
 }
 
-std::string FormatCreateTable(const Table& table, TimeZone time_zone, Syntax syntax) {
+std::string FormatCreateTable(const Table& table, TimeZone time_zone, Syntax syntax,
+                              const HiddenConstraints& hidden) {
   std::vector<std::string> lines;
   for (const Column& column : table.columns) {
     if (!column.is_hidden) lines.push_back(FormatColumn(table, column, time_zone, syntax));
   }
-  for (const TableElement& element : ListTableElements(table, syntax))
-    lines.push_back(element.definition);
+  for (const TableElement& element : ListTableElements(table, syntax, hidden)) {
+    if (element.is_hidden && !HasCommentDelimiter(element.definition)) {
+      lines.back() += "\n  " + HideFromMysql(", " + element.definition);
+    } else {
+      lines.push_back(element.definition);
+    }
+  }
 
   std::string text = fmt::format("CREATE {}TABLE {} (\n  {}\n) ENGINE=InnoDB",
                                  table.is_temporary ? "TEMPORARY " : "",

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_INTROSPECTION_DEFINITION_TEXT_H_
 #define TWINLEAF_INTROSPECTION_DEFINITION_TEXT_H_
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,20 +43,31 @@ const CollationInfo& GetNamedCollation(std::string_view name);
 // Returns the user name and host of the creator of `view`, or of root if it has none.
 std::pair<std::string, std::string> GetDefiner(const catalog::View& view);
 
+// What a dump has in comments that only Twinleaf executes.
+struct HiddenConstraints {
+  // All names of a kind are hidden together, because one could equal a name that MySQL generates.
+  bool has_check_names = false;
+  bool has_foreign_key_names = false;
+  std::set<std::string> foreign_keys;  // By name.
+};
+
 // An index or a constraint.
 struct TableElement {
   std::string definition;  // As in CREATE TABLE.
   std::string reference;   // What follows DROP in ALTER TABLE.
   bool is_constraint = false;
+  bool is_hidden = false;
 };
 std::vector<TableElement> ListTableElements(const catalog::Table& table,
-                                            Syntax syntax = Syntax::kPortable);
+                                            Syntax syntax = Syntax::kPortable,
+                                            const HiddenConstraints& hidden = {});
 
 std::string FormatCreateDatabase(const catalog::Database& database, bool if_not_exists);
 std::string FormatColumn(const catalog::Table& table, const catalog::Column& column,
                          TimeZone time_zone, Syntax syntax = Syntax::kPortable);
 std::string FormatCreateTable(const catalog::Table& table, TimeZone time_zone,
-                              Syntax syntax = Syntax::kPortable);
+                              Syntax syntax = Syntax::kPortable,
+                              const HiddenConstraints& hidden = {});
 std::string FormatCreateView(const catalog::View& view);
 
 // Returns the expression of a generated `column`, and an empty string for any other.

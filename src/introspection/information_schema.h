@@ -69,6 +69,8 @@ class SessionSource {
 
   virtual TimeZone GetTimeZone() const = 0;
   virtual sql::Dialect GetDialect() const = 0;
+  // Returns whether character_set_results is binary, as in mysqldump and mydumper.
+  virtual bool HasBinaryResults() const { return false; }
 
   // Returns a value above those that the AUTO_INCREMENT column of `table` has had. May suspend the
   // fiber.

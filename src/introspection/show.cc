@@ -10,6 +10,7 @@
 #include "ddl/definitions/change_builder.h"
 #include "ddl/definitions/view_qualifier.h"
 #include "introspection/definition_text.h"
+#include "introspection/dumped_constraints.h"
 #include "introspection/information_schema.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
@@ -223,9 +224,13 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
   // A table that is restored from a dump must not generate the values of deleted rows again.
   catalog::Table table = temporary ? *temporary : *database.tables.at(name);
   TL_ASSIGN_OR_RETURN(table.auto_increment_start, session.ReadAutoIncrementValue(table));
+  // The drivers that parse a definition do not expect comments in its constraints.
+  const HiddenConstraints hidden =
+      session.HasBinaryResults() ? FindConstraintsToHide(table, catalog) : HiddenConstraints();
   return BuildConstantQuery(
       {{"Table", name},
-       {"Create Table", apply_dialect(FormatCreateTable(table, session.GetTimeZone()))}});
+       {"Create Table", apply_dialect(FormatCreateTable(table, session.GetTimeZone(),
+                                                        Syntax::kPortable, hidden))}});
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ struct ConversionContext {
   bool allow_zero_date_parts = false;
   // Set if sql_mode lacks ERROR_FOR_DIVISION_BY_ZERO.
   bool allow_division_by_zero = false;
+  // Set for a schema job that lacks catalog::ChangeSettings::copies_bytes_of_bits.
+  bool converts_bits_to_digits = false;
   WarningList warnings;
 };
 

@@ -24,11 +24,6 @@ JsonDocument MakeSqlScalar(std::string_view text, JsonSqlType type) {
   return JsonDocument::binary({text.begin(), text.end()}, static_cast<uint8_t>(type));
 }
 
-JsonDocument MakeBinaryScalar(int field_type, std::string_view bytes) {
-  return MakeSqlScalar(fmt::format("{}{}:{}", kBinaryPrefix, field_type, FormatBase64(bytes)),
-                       field_type == kBitFieldType ? JsonSqlType::kBit : JsonSqlType::kBlob);
-}
-
 // `text` is that of a binary string.
 int ReadFieldType(std::string_view text) {
   int field_type = 0;
@@ -397,7 +392,8 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
       if (type.WithNullable(true) == DataType::Boolean()) return value.GetInt() != 0;
       return value.GetInt();
     case ValueKind::kUint:
-      if (type.id == TypeId::kBit) return MakeBinaryScalar(kBitFieldType, FormatValue(value, type));
+      if (type.id == TypeId::kBit)
+        return MakeJsonBinaryScalar(kBitFieldType, FormatValue(value, type));
       return value.GetUint();
     case ValueKind::kDecimal:
       return MakeSqlScalar(FormatValue(value, type), JsonSqlType::kDecimal);
@@ -407,7 +403,7 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
       return GetJsonDocument(value);
     case ValueKind::kString:
       if (type.IsBinaryString())
-        return MakeBinaryScalar(GetBinaryFieldType(type), value.GetString());
+        return MakeJsonBinaryScalar(GetBinaryFieldType(type), value.GetString());
       return value.GetString();
     default: {
       const std::string text =
@@ -416,6 +412,11 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
       return MakeSqlScalar(text, is_timestamp ? JsonSqlType::kTimestamp : DetectSqlType(text));
     }
   }
+}
+
+JsonDocument MakeJsonBinaryScalar(int field_type, std::string_view bytes) {
+  return MakeSqlScalar(fmt::format("{}{}:{}", kBinaryPrefix, field_type, FormatBase64(bytes)),
+                       field_type == kBitFieldType ? JsonSqlType::kBit : JsonSqlType::kBlob);
 }
 
 JsonBinaryScalar ParseJsonBinaryScalar(std::string_view text) {

@@ -4,12 +4,16 @@
 #include <string>
 #include <string_view>
 
+#include "types/json.h"
+
 namespace twinleaf {
 
 struct JsonBinaryScalar {
   int field_type = 0;  // MySQL's number for the SQL type that the value had.
   std::string bytes;
 };
+
+JsonDocument MakeJsonBinaryScalar(int field_type, std::string_view bytes);
 
 // `text` is the result of GetJsonString() for a scalar of JsonSqlType::kBit or JsonSqlType::kBlob.
 JsonBinaryScalar ParseJsonBinaryScalar(std::string_view text);

@@ -7,7 +7,6 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import HOST, REPOSITORY_DIRECTORY, query, run_program
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 LONG_ITEM = " + ".join(["1"] * 20)
 LONG_NAME = "n" * 64
@@ -173,32 +172,31 @@ def test_dump_with_unusual_names_loads(cluster, connection, database, statements
     assert query(connection, f"SELECT * FROM {database}.v") == expected_rows
 
 
-@known_bug("journal/bugs/open/dump-has-constraints-that-mysql-refuses.md")
 @pytest.mark.parametrize(
-    ("first_table", "second_table", "mysql_error"),
+    ("first_table", "second_table"),
     [
+        ("a INT, CONSTRAINT positive CHECK (a > 0)", "a INT CONSTRAINT positive CHECK (a > 0)"),
         (
-            "a INT, CONSTRAINT positive CHECK (a > 0)",
-            "a INT CONSTRAINT positive CHECK (a > 0)",
-            3822,
+            "a INT UNIQUE, b INT, CONSTRAINT parent FOREIGN KEY (b) REFERENCES t (a)",
+            "b INT, CONSTRAINT parent FOREIGN KEY (b) REFERENCES t (a)",
         ),
-        ("a INT, b INT AS (a) VIRTUAL UNIQUE", "b INT, FOREIGN KEY (b) REFERENCES t (b)", 3733),
+        ("a INT, b INT AS (a) VIRTUAL UNIQUE", "b INT, FOREIGN KEY (b) REFERENCES t (b)"),
     ],
-    ids=["check-name", "virtual-parent-column"],
+    ids=["check-name", "foreign-key-name", "virtual-parent-column"],
 )
-def test_mysql_accepts_the_constraints_of_a_dump(
-    cluster, connection, database, mysql_port, first_table, second_table, mysql_error
+def test_both_servers_accept_the_constraints_of_a_dump(
+    cluster, connection, database, mysql_port, first_table, second_table
 ):
     query(connection, "SET foreign_key_checks = 0")  # As in the load of a dump of release 0.4.0.
     query(connection, f"CREATE TABLE t ({first_table})")
     query(connection, f"CREATE TABLE u ({second_table})")
+    definition = query(connection, "SHOW CREATE TABLE u")
+    assert "/*" not in definition[0][1]
     options = ["--no-defaults", f"-h{HOST}", "-uroot"]
     dump = run_program("mysqldump", *options, f"-P{cluster.mysql_ports[0]}", "-B", database)
-    try:
-        run_program("mysql", *options, f"-P{mysql_port}", input=dump)
-    except RuntimeError as error:
-        assert_known_bug_fixed(f"ERROR {mysql_error} " not in str(error), str(error))
-        raise
+    for port in (mysql_port, cluster.mysql_ports[0]):
+        run_program("mysql", *options, f"-P{port}", input=dump)
+    assert query(connection, "SHOW CREATE TABLE u") == definition
 
 
 @pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])

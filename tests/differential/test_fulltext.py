@@ -7,7 +7,6 @@ import pytest
 
 from tests.cluster.harness import query
 from tests.differential.outcome import connect, execute
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 # No prefix of a search starts two of them: MySQL's count of such words depends on its cache.
 WORDS = (
@@ -109,10 +108,23 @@ def test_word_characters_equal_those_of_mysql(mysql_port, cluster):
     assert not find_differences(ports, "utf8mb4_0900_ai_ci", rows, statements)
 
 
-@known_bug("journal/bugs/open/fulltext-word-with-dotted-i.md")
 def test_word_with_a_dotted_capital_i_is_found_in_lower_case(mysql_port, cluster):
-    rows = [(1, ("İzmir", "")), (2, ("oak", ""))]
-    statements = ["SELECT id FROM d WHERE MATCH (a, b) AGAINST ('izmir')"]
+    rows = [(1, ("İzmir port", "")), (2, ("oak", "")), (3, ("izmir İZMİR", "")), (4, ("ízmir", ""))]
+    searches = ["izmir", "İzmir", "İzmir izmir", "izm*", '"izmir port"', "+oak -İZMİR"]
+    matches = [f"MATCH (a, b) AGAINST ('{search}' IN BOOLEAN MODE)" for search in searches]
+    statements = [f"SELECT id, ROUND({match}, 4) FROM d WHERE {match}" for match in matches]
     ports = [mysql_port, cluster.mysql_ports[0]]
-    differences = find_differences(ports, "utf8mb4_0900_as_ci", rows, statements)
-    assert_known_bug_fixed(not differences, f"the rows differ: {differences}")
+    assert not find_differences(ports, "utf8mb4_0900_as_ci", rows, statements)
+
+
+def test_row_whose_lowered_relevance_is_zero_is_not_found(mysql_port, cluster):
+    """A word in a tenth of the rows adds 1 for each occurrence, and < subtracts 1."""
+    rows = [(0, ("lamp oak", "")), (1, ("lamp lamp", ""))] + [
+        (i, ("oak", "")) for i in range(2, 20)
+    ]
+    statements = [
+        f"SELECT id FROM d WHERE MATCH (a, b) AGAINST ({search} IN BOOLEAN MODE)"
+        for search in ("'lamp'", "'<lamp'", "'>lamp'", "CONCAT('<', 'lamp')", "'lamp ~oak'")
+    ]
+    ports = [mysql_port, cluster.mysql_ports[0]]
+    assert not find_differences(ports, "utf8mb4_0900_ai_ci", rows, statements)

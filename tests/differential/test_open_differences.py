@@ -14,14 +14,6 @@ def make_case(name, mark, *statements):
 # The last statement of each case differs.
 CASES = [
     make_case(
-        "bit-to-blob",
-        known_bug("journal/bugs/open/alter-converts-bits-to-digits.md"),
-        "CREATE TABLE t (id INT PRIMARY KEY, flags BIT(8))",
-        "INSERT INTO t VALUES (1, 49)",
-        "ALTER TABLE t MODIFY flags BLOB",
-        "SELECT HEX(flags) FROM t",
-    ),
-    make_case(
         "reduced-scale-of-double",
         known_bug("journal/bugs/open/alter-rounds-doubles.md"),
         "CREATE TABLE t (id INT PRIMARY KEY, price DOUBLE(10, 4))",
@@ -67,3 +59,15 @@ def test_result_equals_that_of_mysql(ports, database, statements):
     expected, actual = results
     assert expected[0] == 0
     assert_known_bug_fixed(actual == expected, f"the result is {actual} instead of {expected}")
+
+
+@known_bug("journal/bugs/open/alter-ignores-instant-algorithm.md")
+def test_instant_algorithm_is_refused_for_an_index(ports, database):
+    errors = []
+    for port in ports:
+        with connect(port) as connection:
+            query(connection, f"CREATE TABLE {database}.t (id INT PRIMARY KEY, a INT)")
+            statement = f"ALTER TABLE {database}.t ADD KEY (a), ALGORITHM = INSTANT"
+            errors.append(execute(connection, statement).error)
+    assert errors in ([1845, 0], [1845, 1845])
+    assert_known_bug_fixed(errors[1] == 1845, "ALTER TABLE succeeds instead of error 1845")

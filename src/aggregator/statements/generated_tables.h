@@ -45,6 +45,9 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   bool ListsMysqlDatabase() const override { return session_->settings().lists_mysql_database; }
   TimeZone GetTimeZone() const override { return session_->settings().time_zone; }
   sql::Dialect GetDialect() const override { return session_->settings().dialect; }
+  bool HasBinaryResults() const override {
+    return session_->settings().result_collation == Collation::kBinary;
+  }
   StatusOr<uint64_t> ReadAutoIncrementValue(const catalog::Table& table) override;
   access::DataClient& GetDataClient() override;
 

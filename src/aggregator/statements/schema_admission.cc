@@ -41,6 +41,8 @@ struct AccessCollector {
   }
   void operator()(const sql::AlterTable& command) {
     AddUse(command.table);
+    // Unlike the other schema changes of MySQL, it cannot use the lock of an alias.
+    uses.back().aliases.push_back(command.table.name);
     for (const sql::ForeignKeyDefinition& key : command.added.foreign_keys) {
       const std::string& database =
           key.parent.database.empty() ? uses.front().database : key.parent.database;

@@ -8,6 +8,7 @@
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
 #include "ddl/definitions/generated_columns.h"
+#include "ddl/migrations/former_definitions.h"
 #include "ddl/names.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
@@ -127,6 +128,8 @@ Status AddIndex(const sql::IndexDefinition& definition, Table& table, ChangeBuil
               .is_declared_local = definition.is_local,
               .is_fulltext = definition.kind == sql::IndexDefinition::Kind::kFulltext,
               .is_invisible = definition.is_invisible};
+  index.folds_dotted_i =
+      index.is_fulltext && builder.session().active_version >= cluster_version::kSafetyFixes;
   if (index.is_fulltext && definition.is_global)
     return MakeUnsupportedError("a GLOBAL full-text index");
   for (sql::KeyPart part : definition.parts) {
@@ -345,7 +348,7 @@ Status AddConstraints(const sql::TableElements& elements, Table& table, ChangeBu
   for (const auto& key : elements.foreign_keys)
     TL_RETURN_IF_ERROR(AddForeignKey(key, name_key, table, builder));
   for (const auto& check : elements.checks) TL_RETURN_IF_ERROR(AddCheck(check, name_check, table));
-  return OkStatus();
+  return CheckFormerReleaseAccepts(table, builder.session().active_version);
 }
 
 void ChoosePrimaryIndex(Table& table, ChangeBuilder& builder) {

@@ -21,8 +21,6 @@ using catalog::SchemaState;
 using catalog::Table;
 using Kind = TableElement::Kind;
 
-constexpr uint64_t kMaxKeySize = 3072;
-
 // Each rule returns the first problem of one element, and skips those of running jobs.
 class TableValidator {
  public:

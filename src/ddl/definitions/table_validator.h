@@ -15,6 +15,8 @@
 // rows. publication.h applies them to every job.
 namespace twinleaf::ddl {
 
+inline constexpr uint64_t kMaxKeySize = 3072;  // In bytes.
+
 // A violated rule. The error is the one that MySQL has for it.
 struct Defect {
   TableElement element;

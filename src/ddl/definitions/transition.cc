@@ -182,9 +182,12 @@ catalog::ChangeSettings MakeChangeSettings(const TableTransition& transition,
                                            ChangeBuilder& builder) {
   const SessionContext& session = builder.session();
   const bool is_strict = session.plan_settings.is_strict;
-  return {session.time_zone, builder.evaluation().statement_time,
-          is_strict && !session.allow_zero_dates, is_strict && !session.allow_zero_date_parts,
-          transition.adjusts_invalid_values};
+  return {session.time_zone,
+          builder.evaluation().statement_time,
+          is_strict && !session.allow_zero_dates,
+          is_strict && !session.allow_zero_date_parts,
+          transition.adjusts_invalid_values,
+          session.active_version >= cluster_version::kSafetyFixes};
 }
 
 // The versions, of which those that would change nothing are skipped:

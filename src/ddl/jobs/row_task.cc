@@ -163,8 +163,12 @@ class Batch {
           TL_RETURN_IF_ERROR(execution::ConvertIntoColumn(row[value->index()], value->type(),
                                                           column, target, evaluation_, &stored));
         } else if (column.sequence_id == 0) {
-          TL_RETURN_IF_ERROR(
-              value->EvaluateForColumn(row, column.type, target, evaluation_, &stored));
+          const Status status =
+              value->EvaluateForColumn(row, column.type, target, evaluation_, &stored);
+          if (status.ok()) continue;
+          TL_ASSIGN_OR_RETURN(const uint32_t kept,
+                              execution::FindKeptColumn(*table_, column, status));
+          stored = row[kept];
         }
         if (column.sequence_id == 0 || !stored.is_null()) continue;
         TL_ASSIGN_OR_RETURN(

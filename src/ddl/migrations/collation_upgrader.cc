@@ -141,7 +141,8 @@ std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& cata
     if (!in_place.positions.empty()) upgrades.push_back(std::move(in_place));
     if (!keys.positions.empty()) upgrades.push_back(std::move(keys));
     const CollationUpgrade indexes{.table = table, .rewrites_rows = true};
-    if (HasLegacyPrefixIndex(*table) && !state.entries().contains(ListFailureKeys(indexes)[0]))
+    if (HasLegacyIndex(*table, cluster_version::kBaseline) &&
+        !state.entries().contains(ListFailureKeys(indexes)[0]))
       upgrades.push_back(indexes);
   }
   std::ranges::stable_sort(upgrades, {}, &CollationUpgrade::rewrites_rows);
@@ -152,6 +153,12 @@ std::vector<CollationUpgrade> ListGeneratedValueUpgrades(const catalog::Catalog&
                                                          const topology::CatalogState& state) {
   std::vector<CollationUpgrade> upgrades;
   for (const auto& [id, table] : catalog.tables()) {
+    // This version also has other keys of full-text indexes.
+    const CollationUpgrade indexes{.table = table, .rewrites_rows = true};
+    if (HasLegacyIndex(*table, cluster_version::kSafetyFixes) && table->CheckUniqueKeys().ok() &&
+        !state.entries().contains(ListFailureKeys(indexes)[0])) {
+      upgrades.push_back(indexes);
+    }
     CollationUpgrade upgrade{.table = table,
                              .positions = ListLegacyGeneratedColumns(*table, catalog),
                              .rewrites_rows = true,
@@ -173,7 +180,7 @@ Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder) {
   const auto plan_columns =
       upgrade.computes_generated_values ? PlanCurrentGeneratedValues : PlanCurrentWeights;
   const auto plan_indexes =
-      upgrade.drops_lookup_indexes ? PlanLookupIndexRemoval : PlanPrefixIndexRebuild;
+      upgrade.drops_lookup_indexes ? PlanLookupIndexRemoval : PlanLegacyIndexRebuild;
   TL_RETURN_IF_ERROR(upgrade.positions.empty()
                          ? plan_indexes(upgrade.table, builder)
                          : plan_columns(upgrade.table, upgrade.positions, builder));
@@ -290,7 +297,8 @@ Status CollationUpgrader::StartNextJob() {
   if (resources_.is_read_only && resources_.is_read_only()) {
     return MakeError(errors::kRetryable, "read_only is on");
   }
-  const SessionContext session{.allow_zero_dates = true, .allow_zero_date_parts = true};
+  SessionContext session{.allow_zero_dates = true, .allow_zero_date_parts = true};
+  session.active_version = resources_.control_client->GetMap()->state().cluster_version();
   const WallTime now = resources_.environment.clock->GetWallTime();
   Status status;
   for (const CollationUpgrade& upgrade : ListDueUpgrades()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ddl/definitions/transition.h"
+#include "expression/fulltext/words.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -17,17 +18,28 @@ bool IsLegacyPrefixIndex(const catalog::Table& table, const catalog::Index& inde
          });
 }
 
+bool IsLegacyFulltextIndex(const catalog::Table& table, const catalog::Index& index,
+                           ClusterVersion active_version) {
+  return active_version >= cluster_version::kSafetyFixes && index.is_fulltext &&
+         !index.folds_dotted_i && index.state == catalog::SchemaState::kPublic &&
+         fulltext::DistinguishesDottedI(table.columns[index.columns[0].position].type.collation);
+}
+
 }  // namespace
 
-bool HasLegacyPrefixIndex(const catalog::Table& table) {
+bool HasLegacyIndex(const catalog::Table& table, ClusterVersion active_version) {
   return std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
-    return IsLegacyPrefixIndex(table, index);
+    return IsLegacyPrefixIndex(table, index) || IsLegacyFulltextIndex(table, index, active_version);
   });
 }
 
-Status PlanPrefixIndexRebuild(const catalog::TablePointer& table, ChangeBuilder& builder) {
+Status PlanLegacyIndexRebuild(const catalog::TablePointer& table, ChangeBuilder& builder) {
   TableTransition transition{table, *table};
   for (catalog::Index& index : transition.new_table.indexes) {
+    if (IsLegacyFulltextIndex(*table, index, builder.session().active_version)) {
+      index.id = builder.AllocateId();
+      index.folds_dotted_i = true;
+    }
     if (!IsLegacyPrefixIndex(transition.new_table, index)) continue;
     index.id = builder.AllocateId();
     for (catalog::IndexColumn& part : index.columns)

@@ -7,12 +7,13 @@
 
 // Before release 0.3.0, a non-unique prefix index truncated characters instead of the sort key. An
 // equality then needs a seek for each byte of its value, and reads the entries of all empty texts.
+// Before cluster_version::kSafetyFixes, a full-text index lacked Index::folds_dotted_i.
 namespace twinleaf::ddl {
 
-bool HasLegacyPrefixIndex(const catalog::Table& table);
+bool HasLegacyIndex(const catalog::Table& table, ClusterVersion active_version);
 
 // Adds the steps that build those indexes of `table` again. The job has locked `table`.
-Status PlanPrefixIndexRebuild(const catalog::TablePointer& table, ChangeBuilder& builder);
+Status PlanLegacyIndexRebuild(const catalog::TablePointer& table, ChangeBuilder& builder);
 
 }  // namespace twinleaf::ddl
 

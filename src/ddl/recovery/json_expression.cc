@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "binder/json_scalar.h"
 #include "mysql/constants.h"
 #include "types/format.h"
 #include "types/json.h"
@@ -31,6 +32,19 @@ std::string FormatTypedSubquery(std::string_view sql_type, std::string_view json
                      QuoteString(json_text), sql_type);
 }
 
+// Only for scalars without another expression, because release 0.4.0 lacks the function.
+std::string FormatExactScalar(int field_type, std::string_view literal) {
+  return fmt::format("{}({}, {})", binder::kJsonScalarFunctionName, field_type, literal);
+}
+
+std::string FormatTimestampScalar(const JsonDocument& document, const std::string& text) {
+  if (text >= "1970-01-01 00:00:01" && text < "2038-01-19 03:14:08")
+    return FormatTypedSubquery("TIMESTAMP(6)", FormatJson(document));
+  // No column can hold this text in UTC.
+  return FormatExactScalar(static_cast<int>(FieldType::kTimestamp),
+                           "TIMESTAMP " + QuoteString(text));
+}
+
 std::string FormatBinaryScalar(const JsonBinaryScalar& scalar) {
   std::string literal = fmt::format("x'{}'", FormatHex(scalar.bytes));
   const auto format_blob = [&](std::string_view sql_type) {
@@ -53,8 +67,10 @@ std::string FormatBinaryScalar(const JsonBinaryScalar& scalar) {
       return format_blob("MEDIUMBLOB");
     case FieldType::kLongBlob:
       return format_blob("LONGBLOB");
-    default:
+    case FieldType::kVarchar:
       return literal;
+    default:
+      return FormatExactScalar(scalar.field_type, literal);
   }
 }
 
@@ -71,10 +87,7 @@ std::string FormatOperand(const JsonDocument& document) {
     case JsonSqlType::kDateTime:
       return "TIMESTAMP " + QuoteString(text);
     case JsonSqlType::kTimestamp:
-      // The column is NULL for a text outside the range of TIMESTAMP in UTC.
-      return FormatTypedSubquery(
-          "TIMESTAMP(6)", FormatJson(document),
-          fmt::format("IFNULL(CAST(v AS JSON), CAST(TIMESTAMP {} AS JSON))", QuoteString(text)));
+      return FormatTimestampScalar(document, text);
     case JsonSqlType::kBit:
     case JsonSqlType::kBlob:
       return FormatBinaryScalar(ParseJsonBinaryScalar(text));

@@ -128,7 +128,9 @@ Status RowUpgrader::RepeatRewrite(BoundRewrite& rewrite, NumberGenerator generat
     }
     // Invalid JSON has no nearest value.
     if (!status.ok()) {
-      row[position] = GetFallbackValue(column);
+      const StatusOr<uint32_t> kept =
+          execution::FindKeptColumn(*rewrite.definition, column, status);
+      row[position] = kept.ok() ? row[*kept] : GetFallbackValue(column);
     }
     if (converts && column.sequence_id != 0 && ConvertToInteger(row[position]) == 0) {
       TL_ASSIGN_OR_RETURN(row[position], generate_number(column));

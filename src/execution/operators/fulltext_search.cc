@@ -61,7 +61,7 @@ class IndexReader {
         fulltext::SearchQuery query,
         fulltext::SearchQuery::Parse(
             text.kind() == ValueKind::kString ? text.GetString() : "", search.is_boolean,
-            scan.table->columns[index.columns[0].position].type.collation));
+            {scan.table->columns[index.columns[0].position].type.collation, index.folds_dotted_i}));
     return IndexReader(scan, index.id, std::move(query), frame);
   }
 

@@ -446,11 +446,17 @@ class InsertBody : public StatementBody {
     const catalog::StorageId sequence_id = GetColumn(position).sequence_id;
     if (file_ids != nullptr && file_ids->sequence_id == sequence_id &&
         rows.reserved_id_count == 0) {
+      // IGNORE can skip rows, and its batches run in order. A repeated one gets the same values.
+      if (node_.is_ignore && row_index > file_ids->first_row_index) {
+        file_ids->first_row_index = row_index;
+        file_ids->first_id = file_ids->next_id;
+      }
       rows.next_reserved_id = file_ids->first_id + (row_index - file_ids->first_row_index) * step;
       rows.reserved_id_count = file_ids->row_count - row_index;
     }
     if (is_id && rows.reserved_id_count != 0) {
       rows.reserved_id_count -= count;
+      if (file_ids != nullptr) file_ids->next_id = rows.next_reserved_id + count * step;
       return std::exchange(rows.next_reserved_id, rows.next_reserved_id + count * step);
     }
     size_t later_count = 0;
@@ -469,7 +475,8 @@ class InsertBody : public StatementBody {
       rows.next_reserved_id = first + count * step;
       rows.reserved_id_count = later_count;
     }
-    if (file_ids != nullptr) *file_ids = {file_ids->row_count, sequence_id, row_index, first};
+    if (file_ids != nullptr)
+      *file_ids = {file_ids->row_count, sequence_id, row_index, first, first + count * step};
     return first;
   }
 

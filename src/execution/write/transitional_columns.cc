@@ -15,7 +15,12 @@ namespace {
 using catalog::GenerationMode;
 
 // Returns the type through which ALTER TABLE converts, or `old_type` if it converts as INSERT does.
-DataType GetIntermediateType(const DataType& old_type, const DataType& new_type) {
+DataType GetIntermediateType(const DataType& old_type, const DataType& new_type,
+                             const ConversionContext& context) {
+  if (old_type.id == TypeId::kBit && new_type.id == TypeId::kText &&
+      !context.converts_bits_to_digits) {
+    return DataType::Varchar(sizeof(uint64_t), Collation::kBinary).WithNullable(true);
+  }
   if (old_type.id == TypeId::kBit) return DataType::BigInt(/*is_unsigned=*/true).WithNullable(true);
   if (new_type.id == TypeId::kBit ||
       (new_type.id == TypeId::kYear && (old_type.IsNumeric() || old_type.IsTemporal()))) {
@@ -51,7 +56,7 @@ bool InvertConversion(const catalog::Column& column, const Value& expected,
   ConversionContext lenient_context = context;
   lenient_context.strict = false;
   for (const DataType& intermediate_type :
-       {GetIntermediateType(column.type, successor_type), successor_type}) {
+       {GetIntermediateType(column.type, successor_type, context), successor_type}) {
     value = expected;
     if (!ConvertThrough(successor_type, intermediate_type, column.type, {column.name},
                         lenient_context, &value)
@@ -109,8 +114,11 @@ Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_inser
       }
       continue;
     }
-    TL_RETURN_IF_ERROR(assignment.value->EvaluateForColumn(
-        slots, column.type, {column.name, row_number}, context, &value));
+    const Status status = assignment.value->EvaluateForColumn(
+        slots, column.type, {column.name, row_number}, context, &value);
+    if (status.ok()) continue;
+    TL_ASSIGN_OR_RETURN(const uint32_t kept, FindKeptColumn(*target.table, column, status));
+    value = slots[target.row[kept]];
   }
   return OkStatus();
 }
@@ -140,8 +148,8 @@ Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
     const std::string_view text = value->GetString();
     *value = Value::String(text.substr(0, text.find('.')));
   }
-  return ConvertThrough(old_type, GetIntermediateType(old_type, new_type), new_type, target,
-                        context, value);
+  return ConvertThrough(old_type, GetIntermediateType(old_type, new_type, context), new_type,
+                        target, context, value);
 }
 
 const catalog::Column* FindConvertedColumn(const catalog::Table& table,
@@ -152,6 +160,19 @@ const catalog::Column* FindConvertedColumn(const catalog::Table& table,
                fmt::format("`{}`", absl::StrReplaceAll(column.name, {{"`", "``"}}));
   });
   return found == table.columns.end() ? nullptr : &*found;
+}
+
+StatusOr<uint32_t> FindKeptColumn(const catalog::Table& table, const catalog::Column& column,
+                                  const Status& error) {
+  if (!table.change_settings || !table.change_settings->adjusts_invalid_values ||
+      !HasErrorCode(error, errors::kResultOutOfRange)) {
+    return error;
+  }
+  // The name of the hidden column ends with a further space.
+  const auto kept = std::ranges::find_if(
+      table.columns, [&](const catalog::Column& other) { return other.name + ' ' == column.name; });
+  if (kept == table.columns.end()) return error;
+  return kept - table.columns.begin();
 }
 
 bool CanSeparateEqualValues(const DataType& type, const DataType& left_type,
@@ -180,6 +201,7 @@ expression::EvaluationContext MakeChangeContext(const catalog::Table& table, Wal
   context.strict = !settings.adjusts_invalid_values;
   context.allow_zero_dates = !settings.refuses_zero_dates;
   context.allow_zero_date_parts = !settings.refuses_zero_date_parts;
+  context.converts_bits_to_digits = !settings.copies_bytes_of_bits;
   context.random_state = random_state;
   // All contexts of a change have the same time.
   context.uuid_time_offset = static_cast<uint32_t>(random_state);

@@ -36,6 +36,12 @@ expression::EvaluationContext MakeChangeContext(const catalog::Table& table, Wal
 const catalog::Column* FindConvertedColumn(const catalog::Table& table,
                                            const catalog::Column& column);
 
+// Returns the position of the column whose value the hidden generated `column` takes if its
+// expression fails with `error`, or that error. Only the upgrade of generated values has one: the
+// row's writer can have had NO_UNSIGNED_SUBTRACTION.
+StatusOr<uint32_t> FindKeptColumn(const catalog::Table& table, const catalog::Column& column,
+                                  const Status& error);
+
 // Like AssignToColumn(), with the rules by which MySQL's ALTER TABLE converts a stored value.
 Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
                           const AssignmentTarget& target, ConversionContext& context, Value* value);

@@ -11,20 +11,18 @@
 namespace twinleaf::fulltext {
 namespace {
 
-// InnoDB compares words in lower case, where U+0130 is a plain i. In the keys of a case-insensitive
-// collation, it is an accented one.
-bool HasPrefixIgnoringDottedI(std::string_view word, std::string_view prefix, Collation collation) {
+// For an index without WordRules::folds_dotted_i, which still finds the words of a prefix.
+bool HasPrefixIgnoringDottedI(const Word& word, std::string_view prefix, Collation collation) {
   constexpr std::string_view kDottedI = "\u0130";
-  if (word.find(kDottedI) == std::string_view::npos &&
+  if (word.text.find(kDottedI) == std::string_view::npos &&
       prefix.find(kDottedI) == std::string_view::npos)
     return false;
-  const auto make_key = [collation](std::string_view text) {
-    const std::string lower_case = ConvertCase(text, LetterCase::kLower, collation);
+  const auto make_key = [collation](const Word& source) {
     std::string key;
-    AppendWordKey({.text = lower_case}, collation, &key);
+    AppendWordKey(source, {collation, /*folds_dotted_i=*/true}, &key);
     return key;
   };
-  return HasPrefix(make_key(word), make_key(prefix));
+  return HasPrefix(make_key(word), make_key({.text = prefix}));
 }
 
 }  // namespace
@@ -53,7 +51,7 @@ void DocumentMatcher::TermIndex::VisitTerms(std::string_view word_bytes, Visitor
 
 DocumentMatcher::DocumentMatcher(SearchQuery query)
     : query_(std::move(query)),
-      distinguishes_case_(IsBinaryCollation(query_.collation)),
+      distinguishes_case_(IsBinaryCollation(query_.rules.collation)),
       has_only_ascii_terms_(std::ranges::all_of(query_.terms, IsAscii, &Term::text)),
       sum_order_(query_.terms.size()),
       occurrences_(query_.terms.size()),
@@ -175,7 +173,7 @@ void DocumentMatcher::SetDocument(RowView columns) {
 void DocumentMatcher::CompareWord(const Word& word, uint32_t position) {
   word_key_.clear();
   const auto get_key = [&]() -> const std::string& {
-    if (word_key_.empty()) AppendWordKey(word, query_.collation, &word_key_);
+    if (word_key_.empty()) AppendWordKey(word, query_.rules, &word_key_);
     return word_key_;
   };
   const auto add_occurrence = [&](uint32_t index) {
@@ -183,7 +181,7 @@ void DocumentMatcher::CompareWord(const Word& word, uint32_t position) {
     Occurrences& found = occurrences_[index];
     if (term.is_prefix && !(has_only_ascii_terms_ && word.is_ascii) &&
         !HasPrefix(get_key(), term.word_key) &&
-        !HasPrefixIgnoringDottedI(word.text, term.text, query_.collation)) {
+        !HasPrefixIgnoringDottedI(word, term.text, query_.rules.collation)) {
       return;
     }
     if (found.needs_positions) found.positions.push_back(position);

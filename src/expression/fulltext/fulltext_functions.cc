@@ -58,9 +58,12 @@ StatusOr<std::shared_ptr<PreparedSearch>> PrepareSearch(const Invocation& call) 
   const std::optional<Collation> collation =
       collation_id.is_null() ? std::nullopt : FindCollationByStoredId(collation_id.GetInt());
   if (!collation) return MakeError(errors::kInvalidArgument, "Incorrect collation of MATCH");
-  const bool is_boolean = call.arguments[fulltext::kModeArgument] == Value::Int(1);
+  const Value& mode = call.arguments[fulltext::kModeArgument];
+  const int64_t mode_bits = mode.is_null() ? 0 : mode.GetInt();
   TL_ASSIGN_OR_RETURN(auto query,
-                      fulltext::SearchQuery::Parse(GetTextOrEmpty(search), is_boolean, *collation));
+                      fulltext::SearchQuery::Parse(
+                          GetTextOrEmpty(search), (mode_bits & fulltext::kBooleanMode) != 0,
+                          {*collation, (mode_bits & fulltext::kFoldsDottedI) != 0}));
   prepared = std::make_shared<PreparedSearch>(
       PreparedSearch{search, counts, fulltext::DocumentMatcher(std::move(query))});
   prepared->matcher.SetDocumentCounts(SumCounts(GetTextOrEmpty(counts)));

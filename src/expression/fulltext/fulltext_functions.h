@@ -2,18 +2,23 @@
 #define TWINLEAF_EXPRESSION_FULLTEXT_FULLTEXT_FUNCTIONS_H_
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
 // The internal functions to which MATCH ... AGAINST is bound:
 //
-//   fulltext_match(search, is_boolean, collation, NULL, column...)   whether the row is found
-//   fulltext_rank(search, is_boolean, collation, counts, column...)  its relevance
-//   fulltext_counts(JSON array of the partitions' counts)            their sums
+//   fulltext_match(search, mode, collation, NULL, column...)   whether the row is found
+//   fulltext_rank(search, mode, collation, counts, column...)  its relevance
+//   fulltext_counts(JSON array of the partitions' counts)      their sums
 //
 // `collation` is a stored id. Counts are the numbers of DocumentMatcher::SetDocumentCounts(), as
 // text with spaces. fulltext_counts() is also an aggregate of such texts.
 namespace twinleaf::fulltext {
+
+// The bits of `mode`.
+inline constexpr int64_t kBooleanMode = 1;
+inline constexpr int64_t kFoldsDottedI = 2;
 
 inline constexpr size_t kSearchArgument = 0;
 inline constexpr size_t kModeArgument = 1;

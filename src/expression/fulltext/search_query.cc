@@ -22,8 +22,8 @@ constexpr size_t kMaxSearchSize = 64 << 10;
 
 class Parser {
  public:
-  Parser(std::string_view text, bool is_boolean, Collation collation)
-      : text_(text), is_boolean_(is_boolean), query_{.collation = collation} {}
+  Parser(std::string_view text, bool is_boolean, WordRules rules)
+      : text_(text), is_boolean_(is_boolean), query_{.rules = rules} {}
 
   StatusOr<SearchQuery> Parse() && {
     ReadToken();
@@ -160,8 +160,8 @@ class Parser {
   uint32_t AddTerm(const Word& word, bool is_prefix) {
     const auto next_position = static_cast<uint32_t>(query_.terms.size());
     Term term{.text = std::string(word.text), .is_prefix = is_prefix};
-    AppendWordKey(word, query_.collation, &term.word_key);
-    if (is_prefix) AppendPrefixKey(word, query_.collation, &term.key);
+    AppendWordKey(word, query_.rules, &term.word_key);
+    if (is_prefix) AppendPrefixKey(word, query_.rules.collation, &term.key);
     // A prefix of only ignorable characters would match all words.
     if (term.key.empty()) term.key = term.word_key;
     const auto [entry, is_new] =
@@ -203,14 +203,13 @@ class Parser {
 
 }  // namespace
 
-StatusOr<SearchQuery> SearchQuery::Parse(std::string_view text, bool is_boolean,
-                                         Collation collation) {
+StatusOr<SearchQuery> SearchQuery::Parse(std::string_view text, bool is_boolean, WordRules rules) {
   if (text.size() > kMaxSearchSize) {
     return MakeError(errors::kInvalidArgument,
                      "The search in AGAINST has {} bytes; the limit is {}", text.size(),
                      kMaxSearchSize);
   }
-  return Parser(text, is_boolean, collation).Parse();
+  return Parser(text, is_boolean, rules).Parse();
 }
 
 }  // namespace twinleaf::fulltext

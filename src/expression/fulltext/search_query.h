@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "types/collation.h"
+#include "expression/fulltext/words.h"
 
 namespace twinleaf::fulltext {
 
@@ -51,9 +51,9 @@ struct Clause {
 // The operand of AGAINST.
 struct SearchQuery {
   // Fails with error 1064 for a misplaced operator.
-  static StatusOr<SearchQuery> Parse(std::string_view text, bool is_boolean, Collation collation);
+  static StatusOr<SearchQuery> Parse(std::string_view text, bool is_boolean, WordRules rules);
 
-  Collation collation = kDefaultCollation;
+  WordRules rules;
   std::vector<Term> terms;  // Distinct.
   Clause root;
   uint32_t probe_count = 0;

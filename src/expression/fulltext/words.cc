@@ -1,6 +1,7 @@
 #include "expression/fulltext/words.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <unicode/uchar.h>
 
 #include <algorithm>
@@ -44,7 +45,13 @@ bool IsWordCharacter(char32_t character) {
 }
 
 // Words are compared in lower case, except in a binary collation.
-std::string_view FoldCase(const Word& word, Collation collation, std::string& buffer) {
+std::string_view FoldCase(const Word& word, WordRules rules, std::string& buffer) {
+  const Collation collation = rules.collation;
+  if (rules.folds_dotted_i && DistinguishesDottedI(collation) &&
+      word.text.find("\u0130") != std::string_view::npos) {
+    buffer = absl::StrReplaceAll(std::string(word.text), {{"\u0130", "i"}});
+    return buffer;
+  }
   if (!IsCaseSensitive(collation) || IsBinaryCollation(collation)) return word.text;
   buffer = ConvertCase(word.text, LetterCase::kLower, collation);
   return buffer;
@@ -84,14 +91,19 @@ bool Tokenizer::ReadWord(Word* word) {
   return word->length != 0;
 }
 
-void AppendWordKey(const Word& word, Collation collation, std::string* key) {
+bool DistinguishesDottedI(Collation collation) {
+  return GetCollationInfo(collation).name == "utf8mb4_0900_as_ci";
+}
+
+void AppendWordKey(const Word& word, WordRules rules, std::string* key) {
+  const Collation collation = rules.collation;
   if (GetCollationInfo(collation).pads_with_spaces) {
     AppendPrefixKey(word, collation, key);
     key->push_back('\0');
     return;
   }
   std::string buffer;
-  AppendSortKey(FoldCase(word, collation, buffer), collation, key);
+  AppendSortKey(FoldCase(word, rules, buffer), collation, key);
 }
 
 void AppendPrefixKey(const Word& word, Collation collation, std::string* key) {

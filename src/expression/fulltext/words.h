@@ -36,9 +36,19 @@ class Tokenizer {
   size_t offset_ = 0;
 };
 
+// Which words a search takes as equal.
+struct WordRules {
+  Collation collation = kDefaultCollation;
+  // U+0130 is a plain i, as in InnoDB. In an index of release 0.4.0, it is an accented one.
+  bool folds_dotted_i = false;
+};
+
+// Returns whether WordRules::folds_dotted_i changes any key of `collation`.
+bool DistinguishesDottedI(Collation collation);
+
 // Appends bytes that are equal for words that a search cannot tell apart. The last is the only
 // zero.
-void AppendWordKey(const Word& word, Collation collation, std::string* key);
+void AppendWordKey(const Word& word, WordRules rules, std::string* key);
 // Appends the start of the keys of all words that start with `word`.
 void AppendPrefixKey(const Word& word, Collation collation, std::string* key);
 // Returns whether a word starts with a prefix, given AppendWordKey() of both. Unlike the key of

@@ -37,16 +37,19 @@ Searches FindSearches(const Source& source, const Expression& condition) {
     }
   }
   if (!condition->IsCall(FunctionId::kFulltextMatch)) return searches;
+  const int64_t mode = arguments[fulltext::kModeArgument]->constant().GetInt();
   const auto is_part = [&](const Expression& value, const catalog::IndexColumn& part) {
     return IsColumn(value) && value->index() == source.first_slot + part.position;
   };
   for (uint32_t position = 0; position < source.table->indexes.size(); ++position) {
     const catalog::Index& index = source.table->indexes[position];
-    if (index.is_fulltext && !index.is_invisible && index.state == catalog::SchemaState::kPublic &&
+    if (index.is_fulltext && !index.is_invisible &&
+        index.folds_dotted_i == ((mode & fulltext::kFoldsDottedI) != 0) &&
+        index.state == catalog::SchemaState::kPublic &&
         std::ranges::equal(std::span(arguments).subspan(fulltext::kFirstColumnArgument),
                            index.columns, is_part)) {
-      return {{position, arguments[fulltext::kSearchArgument],
-               arguments[fulltext::kModeArgument]->constant() == Value::Int(1)}};
+      return {
+          {position, arguments[fulltext::kSearchArgument], (mode & fulltext::kBooleanMode) != 0}};
     }
   }
   return {};

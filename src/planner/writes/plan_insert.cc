@@ -9,6 +9,7 @@
 #include "binder/quotient_digits.h"
 #include "planner/statement_planner.h"
 #include "planner/writes/upsert_reads.h"
+#include "types/latin1.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -102,23 +103,51 @@ bool HasDefinedOrder(const LogicalQuery& query) {
          (query.from.sources.size() <= 1 && std::ranges::all_of(query.from.sources, is_ordered));
 }
 
-bool ReadsVariable(const sql::Expression& node, std::string_view name) {
-  return (node.kind == sql::Expression::Kind::kUserVariable &&
-          catalog::AreNamesEqual(node.name, name)) ||
-         std::ranges::any_of(node.arguments, [&](const sql::ExpressionPointer& argument) {
-           return argument != nullptr && ReadsVariable(*argument, name);
-         });
+// Returns the number of nodes of `kind` in `node` that read or assign the variable `name`.
+size_t CountVariableUses(const sql::Expression& node, sql::Expression::Kind kind,
+                         std::string_view name) {
+  size_t count = node.kind == kind && catalog::AreNamesEqual(node.name, name) ? 1 : 0;
+  for (const sql::ExpressionPointer& argument : node.arguments) {
+    if (argument != nullptr) count += CountVariableUses(*argument, kind, name);
+  }
+  return count;
 }
 
-// Any other column keeps the bytes of a variable that has the type of UTF-8 text.
-bool IsAssignedToLatin1(std::string_view variable_name, const sql::LoadDataStatement& load,
-                        const catalog::Table& table) {
-  return std::ranges::any_of(load.assignments, [&](const sql::Assignment& assignment) {
+// What the SET clause of a load does with the variable of a field.
+struct VariableUses {
+  size_t assignment_count = 0;
+  bool has_latin1_target = false;
+  bool has_other_target = false;
+};
+
+VariableUses FindVariableUses(std::string_view name, const sql::LoadDataStatement& load,
+                              const catalog::Table& table) {
+  using Kind = sql::Expression::Kind;
+  VariableUses uses;
+  for (const sql::Assignment& assignment : load.assignments) {
+    uses.assignment_count += CountVariableUses(*assignment.value, Kind::kAssignVariable, name);
     const std::optional<uint32_t> position = table.FindColumn(assignment.column->name);
-    if (!position || !ReadsVariable(*assignment.value, variable_name)) return false;
+    if (!position || CountVariableUses(*assignment.value, Kind::kUserVariable, name) == 0) continue;
     const DataType& type = table.columns[*position].type;
-    return type.IsString() && GetCollationInfo(type.collation).character_set_name == "latin1";
-  });
+    const bool is_latin1 = type.IsString() && IsLatin1(type.collation);
+    uses.has_latin1_target |= is_latin1;
+    uses.has_other_target |= !is_latin1 && uses.assignment_count != 0;
+  }
+  return uses;
+}
+
+// Returns the collation of the variable `name` of a field.
+Collation ChooseFieldCollation(std::string_view name, const sql::LoadDataStatement& load,
+                               const catalog::Table& table, const PlanContext& context) {
+  if (load.character_set == "latin1") return Collation::kLatin1SwedishCi;
+  // Any other column keeps the bytes of a variable that has the type of UTF-8 text.
+  if (load.character_set == "binary" && FindVariableUses(name, load, table).has_latin1_target)
+    return Collation::kBinary;
+  const catalog::Database* database = context.catalog->FindDatabase(context.database);
+  if (!load.character_set.empty() || database == nullptr) return kDefaultCollation;
+  const Collation collation = FindCollation(database->collation).value_or(kDefaultCollation);
+  return GetCollationInfo(collation).character_set == CharacterSet::kUtf8mb4 ? collation
+                                                                             : kDefaultCollation;
 }
 
 // Checks that each of `steps` reads only the columns of `source` that earlier steps assign.
@@ -524,11 +553,8 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
     file->columns[i].type = DataType::Text(kLongTextLength);
     if (load.fields.empty() || load.fields[i]->kind != sql::Expression::Kind::kUserVariable)
       continue;
-    Collation& collation = file->columns[i].type.collation;
-    if (load.character_set == "latin1") collation = Collation::kLatin1SwedishCi;
-    if (load.character_set == "binary" && IsAssignedToLatin1(load.fields[i]->name, load, table)) {
-      collation = Collation::kBinary;
-    }
+    file->columns[i].type.collation =
+        ChooseFieldCollation(load.fields[i]->name, load, table, context_);
   }
   binder::BoundFrom fields = binder_.tables().BindTable(file, "file", Source::Kind::kVirtual);
   std::vector<plan::Assignment> steps;
@@ -577,11 +603,21 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
   };
   // A variable that SET assigns starts each row with the value of its field.
   for (const auto& [name, field] : variables) {
-    if (!binder_.variables().assigned_variables().contains(name)) continue;
+    const auto assigned = binder_.variables().assigned_variables().find(name);
+    if (assigned == binder_.variables().assigned_variables().end()) continue;
+    Expression value = field;
+    // If the variable becomes a text, a latin1 column must still get the bytes of a field.
+    const VariableUses uses = FindVariableUses(name, load, table);
+    if (field->type().IsBinaryString() && !assigned->second.IsBinaryString() &&
+        uses.assignment_count == 1 && !uses.has_other_target) {
+      DataType type = field->type();
+      type.collation = Collation::kLatin1SwedishCi;
+      value = expression::MakeCast(field, type);
+    }
     TL_ASSIGN_OR_RETURN(
         Expression assignment,
         expression::MakeCall(FunctionId::kSetUserVariable,
-                             {expression::MakeConstant(Value::String(name)), field}));
+                             {expression::MakeConstant(Value::String(name)), value}));
     add_output(std::move(assignment));
   }
   // The source can run a subquery for many rows at once.

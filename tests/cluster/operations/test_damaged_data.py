@@ -15,7 +15,6 @@ from tests.cluster.operations.test_stored_formats import (
     open_archive,
 )
 from tests.conftest import FIRST_PORT
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ARCHIVE_PATH = ARCHIVE_DIRECTORY / "damaged-data/0.4.0.tar.xz"
 DAMAGE = """
@@ -97,15 +96,13 @@ def test_upgrade_job_accepts_generated_values_that_ignore_has_adjusted():
         assert rows == [("12", None, 12, 5), (None, 2, None, 0)]
 
 
-@known_bug("journal/bugs/open/upgrade-job-refuses-negative-difference.md")
 def test_upgrade_job_accepts_a_negative_difference_of_unsigned_columns():
     with open_archive(ARCHIVE_PATH) as (cluster, _), cluster.connect(database="shop") as connection:
         query(connection, "CREATE TABLE stock (count INT UNSIGNED, surplus INT AS (count - 3))")
         query(connection, "SET sql_mode = 'NO_UNSIGNED_SUBTRACTION'")
         query(connection, "INSERT INTO stock (count) VALUES (1)")
-        state, error = run_upgrade_job(connection, "stock")
+        assert run_upgrade_job(connection, "stock") == ("succeeded", None)
         assert query(connection, "SELECT surplus FROM stock") == [(-2,)]
-    assert_known_bug_fixed(state == "succeeded", f"the job failed: {error}")
 
 
 def give_two_tables_one_name(cluster, connection):

@@ -656,7 +656,7 @@ TEST_F(UndoStatementTest, AssignedJsonDocumentsKeepScalarsFromColumnsOfEveryType
   EXPECT_EQ(Query(query), rows);
 }
 
-TEST_F(UndoStatementTest, JsonTimestampOutsideTheUtcRangeKeepsItsValue) {
+TEST_F(UndoStatementTest, JsonTimestampOutsideTheUtcRangeKeepsItsValueAndType) {
   Execute("CREATE TABLE documents (id INT PRIMARY KEY, time TIMESTAMP, body JSON)");
   Execute("SET time_zone = '-05:00'");
   Execute(fmt::format("INSERT INTO documents VALUES ({}, FROM_UNIXTIME(1), CAST(time AS JSON))",
@@ -668,9 +668,18 @@ TEST_F(UndoStatementTest, JsonTimestampOutsideTheUtcRangeKeepsItsValue) {
   ForceStaleLeaf();
   EXPECT_EQ(RunUndoStatements(), 1);
   EXPECT_EQ(Query("SELECT body FROM documents"), "\"1969-12-31 19:00:01.000000\"");
-  // An expected failure: journal/bugs/open/undo-changes-type-of-json-timestamp.md.
-  const std::string type = Query("SELECT JSON_TYPE(body) FROM documents");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(type, "TIMESTAMP"), "DATETIME");
+  EXPECT_EQ(Query("SELECT JSON_TYPE(body) FROM documents"), "TIMESTAMP");
+}
+
+TEST_F(UndoStatementTest, JsonScalarOfAGeometryKeepsItsFieldType) {
+  Execute("CREATE TABLE documents (id INT PRIMARY KEY, body JSON)");
+  Execute(fmt::format("INSERT INTO documents VALUES ({}, TWINLEAF_JSON_SCALAR(255, x'00ff'))",
+                      healthy_id_));
+  StopFirstLeaf();
+  CommitCutTransaction(fmt::format("DELETE FROM documents WHERE id = {}", healthy_id_));
+  ForceStaleLeaf();
+  EXPECT_EQ(RunUndoStatements(), 1);
+  EXPECT_EQ(Query("SELECT body FROM documents"), "\"base64:type255:AP8=\"");
 }
 
 class ReferenceRepairTest : public ForcedTransactionTest {

@@ -94,6 +94,23 @@ TEST_P(LargeLoadTest, GeneratesConsecutiveIdsBesideOtherInserts) {
             std::to_string(row_count));
 }
 
+TEST_P(LargeLoadTest, LinesThatACheckRefusesTakeNoIds) {
+  const auto [row_count, id_field, clauses, increment] = GetParam();
+  ASSERT_EQ(Query("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, line INT CHECK (line % 2))"),
+            "OK");
+  ASSERT_EQ(Query(fmt::format("SET auto_increment_increment = {}", increment)), "OK");
+  std::string file;
+  for (int line = 0; line < row_count; ++line)
+    file += fmt::format("{}{}\t{}\n", id_field, line, std::string(100'000, 'x'));
+  client_->SetLocalFile(std::move(file));
+  ASSERT_THAT(
+      Query(fmt::format("LOAD DATA LOCAL INFILE 'f' IGNORE INTO TABLE t {} line = line", clauses)),
+      StartsWith("OK"));
+  EXPECT_EQ(Query(fmt::format(
+                "SELECT COUNT(*) FROM t WHERE id = LAST_INSERT_ID() + line DIV 2 * {}", increment)),
+            std::to_string(row_count / 2));
+}
+
 // A file of 60 lines is loaded in a transaction, and one of 190 lines by a job.
 INSTANTIATE_TEST_SUITE_P(Files, LargeLoadTest,
                          testing::Values(LoadCase{60, "", "(line, @padding) SET"},

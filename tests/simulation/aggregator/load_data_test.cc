@@ -125,6 +125,14 @@ TEST_F(LoadDataTest, AVariableKeepsItsBytesIfARowSkipsTheAssignmentOfAText) {
   EXPECT_EQ(LoadValue("TEXT CHARSET latin1", kClauses, "-\n", "value"), "no");
 }
 
+TEST_F(LoadDataTest, AVariableKeepsItsBytesIfARowSkipsTheAssignmentOfAComputedText) {
+  constexpr std::string_view kClauses =
+      "CHARACTER SET binary (@a) SET value = IF(@a = '-', @a := UPPER('ü'), @a)";
+  EXPECT_EQ(LoadValue("TEXT CHARSET latin1", kClauses, "\xe9\n"), "E9");
+  EXPECT_EQ(LoadValue("TEXT CHARSET latin1", kClauses, "\xc3\xa9\n"), "C3A9");
+  EXPECT_EQ(LoadValue("TEXT CHARSET latin1", kClauses, "-\n"), "DC");
+}
+
 TEST_F(LoadDataTest, RunsAssignmentsFromLeftToRight) {
   const auto load_row = [&](std::string_view clauses) {
     return LoadValue("DECIMAL(12, 8) DEFAULT 7", clauses, "2\n", "id, value");

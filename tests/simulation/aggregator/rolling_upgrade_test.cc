@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 
+#include <array>
 #include <string>
 
 #include "catalog/catalog.h"
@@ -80,7 +81,22 @@ class RollingUpgradeTest : public ClusterFixture {
   }
 };
 
-using UnfinalizedClusterTest = ClusterFixture;
+class UnfinalizedClusterTest : public ClusterFixture {
+ protected:
+  // Keeps the stored values of the table `t`, as MODIFY of release 0.4.0 could.
+  void ReplaceGeneration(uint32_t position, const std::string& expression) {
+    const auto catalog = *catalog::Catalog::Decode(GetState().catalog());
+    catalog::Table table = *catalog->FindTable("shop", "t");
+    table.columns[position].default_expression = expression;
+    ++table.version;
+    catalog::CatalogEditor editor(*catalog);
+    editor.PutTable(table);
+    topology::MapChange change;
+    *change.mutable_catalog() = editor.change();
+    ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
+    cluster_->RunFor(5s);
+  }
+};
 
 TEST_F(UnfinalizedClusterTest, ATruncationDuringTheLossOfAPairLeavesOtherPartitionsUsable) {
   StartSqlCluster({.cluster_version = cluster_version::kSafetyFixes - 1});
@@ -137,16 +153,7 @@ TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedValuesAgainExceptLoc
   Execute("CREATE MATERIALIZED VIEW v AS SELECT SUM(wrong) AS total FROM t");
   Execute("SET time_zone = '+09:00'");
   Execute("INSERT INTO t (id, a, time) VALUES (1, 1, '2020-01-02 01:00:00')");
-  const auto catalog = *catalog::Catalog::Decode(GetState().catalog());
-  catalog::Table table = *catalog->FindTable("shop", "t");
-  table.columns[3].default_expression = "((`a` + 2))";
-  ++table.version;
-  catalog::CatalogEditor editor(*catalog);
-  editor.PutTable(table);
-  topology::MapChange change;
-  *change.mutable_catalog() = editor.change();
-  ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
-  cluster_->RunFor(5s);
+  ReplaceGeneration(3, "((`a` + 2))");
   ASSERT_EQ(Query("SELECT wrong FROM t"), "2");
 
   Execute("FINALIZE UPGRADE");
@@ -163,12 +170,58 @@ TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedValuesAgainExceptLoc
             "t,succeeded");
 }
 
-// An expected failure: journal/bugs/open/old-release-cannot-alter-table-with-new-index.md.
-TEST_F(UnfinalizedClusterTest, AnIndexThatTheOldReleaseRejectsNeedsFinalization) {
+TEST_F(UnfinalizedClusterTest, ExpressionsThatTheOldReleaseRejectsNeedFinalization) {
   StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
-  Execute("CREATE TABLE t (id INT PRIMARY KEY, note TEXT)");
-  const std::string answer = Query("ALTER TABLE t ADD KEY ((LEFT(note, 5)))");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::StartsWith("ERROR")), "\"OK");
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, note TEXT, name VARCHAR(1000))");
+  Execute(
+      "ALTER TABLE t ADD KEY ((MD5(LEFT(note, 5)))), ADD KEY ((CAST(LEFT(note, 5) AS CHAR(5))))");
+  constexpr std::array kStatements = {"ALTER TABLE t ADD KEY ((LEFT(note, 5)))",
+                                      "CREATE INDEX part ON t ((LOWER(SUBSTRING(name, 2, 5))))",
+                                      "ALTER TABLE t ADD CHECK (FROM_UNIXTIME(id) IS NOT NULL)",
+                                      "CREATE TABLE u (a INT, b DATETIME AS (FROM_UNIXTIME(a)))"};
+  for (const std::string_view statement : kStatements)
+    EXPECT_THAT(Query(statement), testing::HasSubstr("before FINALIZE UPGRADE")) << statement;
+  Execute("FINALIZE UPGRADE");
+  for (const std::string_view statement : kStatements) Execute(statement);
+}
+
+// An expected failure: journal/bugs/open/some-generated-values-stay-wrong.md.
+TEST_F(UnfinalizedClusterTest, FinalizationComputesKeysAndLocalTimesAgain) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute(
+      "CREATE TABLE t (a INT, time TIMESTAMP, code INT AS (a) STORED PRIMARY KEY, part INT AS "
+      "(MONTH(time)))");
+  Execute("INSERT INTO t (a, time) VALUES (1, '2020-06-15')");
+  ReplaceGeneration(2, "((`a` + 1))");
+  ReplaceGeneration(3, "(year(`time`))");
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(20s);
+  const std::string values = Query("SELECT code, part FROM t");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(values, "2,2020"), "\"1,6\"");
+}
+
+TEST_F(UnfinalizedClusterTest, BitsBecomeBytesOnlyAfterFinalization) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (a BIT(8), b BIT(8))");
+  Execute("INSERT INTO t VALUES (49, 49)");
+  Execute("ALTER TABLE t MODIFY a BLOB");
+  Execute("FINALIZE UPGRADE");
+  Execute("ALTER TABLE t MODIFY b BLOB");
+  EXPECT_EQ(Query("SELECT a, b FROM t"), "49,1");
+}
+
+TEST_F(UnfinalizedClusterTest, FinalizationRebuildsAFulltextIndexThatDistinguishesADottedI) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (name TEXT COLLATE utf8mb4_0900_as_ci, FULLTEXT (name))");
+  Execute("INSERT INTO t VALUES ('İzmir'), ('izmir'), ('ízmir')");
+  const auto count_rows = [&](std::string_view word) {
+    return Query(fmt::format("SELECT COUNT(*) FROM t WHERE MATCH (name) AGAINST ('{}')", word));
+  };
+  EXPECT_EQ(count_rows("İzmir"), "1");
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(20s);
+  EXPECT_EQ(count_rows("İzmir"), "2");
+  EXPECT_EQ(count_rows("izmir"), "2");
 }
 
 TEST_F(RollingUpgradeTest, OnlyFinalizationRaisesTheVersion) {

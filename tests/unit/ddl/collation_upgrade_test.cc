@@ -183,8 +183,26 @@ TEST_F(CollationUpgradeTest, AJoinFromALegacyColumnUsesAConvertedIndex) {
   Execute("CREATE TABLE b (name VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_unicode_ci");
   Execute("INSERT INTO a VALUES (1, 'SØL')");
   Execute("INSERT INTO b VALUES ('sol'), ('søl')");
-  // A scan of b would match both rows.
   EXPECT_THAT(Execute("SELECT b.name FROM a JOIN b USING (name) WHERE id = 1"), ElementsAre("søl"));
+}
+
+TEST_F(CollationUpgradeTest, AJoinOfLegacyAndConvertedColumnsDoesNotDependOnItsPlan) {
+  CreateLegacyTable("a", "id INT PRIMARY KEY, name VARCHAR(9)");
+  Execute("CREATE TABLE b (name VARCHAR(9)) COLLATE utf8mb4_unicode_ci");
+  Execute("INSERT INTO a VALUES (1, 'SØL')");
+  Execute("INSERT INTO b VALUES ('sol'), ('søl')");
+  const auto expect_one_match = [&] {
+    for (const std::string_view tables :
+         {"a JOIN b USING (name)", "b STRAIGHT_JOIN a ON a.name = b.name",
+          "a STRAIGHT_JOIN b ON a.name <=> b.name", "b WHERE name IN (SELECT name FROM a)",
+          "b WHERE NOT (name NOT IN (SELECT name FROM a))", "a, b WHERE NOT (a.name <> b.name)"}) {
+      EXPECT_THAT(Execute(fmt::format("SELECT b.name FROM {}", tables)), ElementsAre("søl"))
+          << tables;
+    }
+  };
+  expect_one_match();
+  Execute("ALTER TABLE b ADD KEY (name)");
+  expect_one_match();
 }
 
 TEST_F(CollationUpgradeTest, ConvertsATableThatReferencesItself) {

@@ -1,11 +1,10 @@
-"""Definitions and loads whose outcomes still differ from MySQL's. Each is an open bug."""
+"""Compares the outcomes of definitions, alterations and loads with MySQL's."""
 
 import pymysql
 import pytest
 
 from tests.cluster.harness import HOST, query
 from tests.differential.outcome import execute
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 @pytest.fixture
@@ -23,7 +22,6 @@ def connections(mysql_port, cluster, database):
         yield reference, connection
 
 
-@known_bug("journal/bugs/open/definitions-and-loads-use-default-collation.md")
 def test_variable_of_a_load_has_the_collation_of_the_database(connections, tmp_path):
     path = tmp_path / "names.txt"
     path.write_text("Oak\n")
@@ -34,10 +32,9 @@ def test_variable_of_a_load_has_the_collation_of_the_database(connections, tmp_p
         )
     expected, actual = (query(server, "SELECT is_equal FROM t") for server in connections)
     assert expected == [(0,)]
-    assert_known_bug_fixed(actual == expected, f"the rows are {actual} instead of {expected}")
+    assert actual == expected
 
 
-@known_bug("journal/bugs/open/definitions-and-loads-use-default-collation.md")
 def test_function_in_a_generated_column_has_the_collation_of_mysql(connections):
     for server in connections:
         query(
@@ -47,20 +44,35 @@ def test_function_in_a_generated_column_has_the_collation_of_mysql(connections):
         query(server, "INSERT INTO t (id) VALUES (10)")
     expected, actual = (query(server, "SELECT is_equal FROM t") for server in connections)
     assert expected == [(1,)]
-    assert_known_bug_fixed(actual == expected, f"the rows are {actual} instead of {expected}")
+    assert actual == expected
 
 
-@known_bug("journal/bugs/open/alter-table-lacks-two-errors.md")
 @pytest.mark.parametrize(
-    ("lock", "clause", "expected_error"),
-    [("t", "ADD KEY (a), ALGORITHM = INSTANT", 1845), ("t AS other", "ADD b INT", 1100)],
-    ids=["instant-algorithm", "locked-alias"],
+    ("statement", "expected_error"),
+    [("ALTER TABLE t ADD b INT", 1100), ("CREATE INDEX a ON t (a)", 1100), ("TRUNCATE t", 0)],
 )
-def test_alteration_gets_the_error_of_mysql(connections, lock, clause, expected_error):
+def test_lock_of_an_alias_permits_what_it_does_in_mysql(connections, statement, expected_error):
     for server in connections:
         query(server, "CREATE TABLE t (id INT PRIMARY KEY, a INT)")
-        query(server, f"LOCK TABLES {lock} WRITE")
-    expected, actual = (execute(server, f"ALTER TABLE t {clause}").error for server in connections)
-    assert expected == expected_error
-    assert actual in (0, expected)
-    assert_known_bug_fixed(actual == expected, f"ALTER TABLE succeeds instead of error {expected}")
+        query(server, "LOCK TABLES t AS other WRITE")
+        assert execute(server, statement).error == expected_error
+
+
+def run_statements(connections, statements):
+    """Asserts that each statement has the same error and rows on both servers."""
+    for statement in statements:
+        expected, actual = (execute(server, statement) for server in connections)
+        assert (actual.error, actual.rows) == (expected.error, expected.rows), statement
+
+
+@pytest.mark.parametrize("kind", ["", "TEMPORARY"])
+def test_bits_are_converted_as_in_mysql(connections, kind):
+    statements = [
+        f"CREATE {kind} TABLE t (a BIT(8), b BIT(20), c BIT(16), d BIT(8), e BIT(8))",
+        "INSERT INTO t VALUES (49, 49, 0xc3a9, 49, 200)",
+        "ALTER TABLE t MODIFY a BLOB, MODIFY b TEXT, MODIFY c TEXT CHARSET latin1",
+        "ALTER TABLE t MODIFY d CHAR(5)",
+        "ALTER TABLE t MODIFY e TEXT",
+        "SELECT HEX(a), HEX(b), HEX(c), HEX(d), HEX(e) FROM t",
+    ]
+    run_statements(connections, statements)
