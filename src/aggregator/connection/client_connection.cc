@@ -429,6 +429,7 @@ void ClientConnection::RunCommand(std::string_view message) {
     case Command::kPing:
       return SendStatus(session_->table_locks().CheckValidity());
     case Command::kQuit:
+      session_->table_locks().HandleQuit();
       return channel_.Close();
     case Command::kStatistics:
       return SendStatistics();

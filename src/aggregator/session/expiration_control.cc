@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "aggregator/session/table_accesses.h"
+#include "ddl/jobs/expiration_holds.h"
 #include "locking/cluster_lock.h"
 
 namespace twinleaf::aggregator {
@@ -77,39 +78,53 @@ bool ExpirationControl::HasRemotePause(const catalog::Table& table) {
   return lock_service_->HasRemoteConflict(resources);
 }
 
-std::vector<locking::Resource> ExpirationControl::ListPausesForInsertion(
+std::vector<sql::TableName> ExpirationControl::ListPausesForInsertion(
     const catalog::Catalog& catalog, std::string_view database, const ResourceSet& accesses,
     bool may_add_children) {
   if (std::exchange(catalog_version_, catalog.version()) != catalog.version()) {
     expiring_tables_.clear();
     for (const auto& [id, table] : catalog.tables()) {
       if (!table->FindTtlColumn()) continue;
-      expiring_tables_.push_back(
-          {table->database, MakeExpirationResource(table->database, table->name),
-           ListDeletionAccesses(*table, catalog), !catalog.GetReferencingKeys(*table).empty()});
+      expiring_tables_.push_back({{table->database, table->name},
+                                  MakeExpirationResource(table->database, table->name),
+                                  ListDeletionAccesses(*table, catalog),
+                                  !catalog.GetReferencingKeys(*table).empty()});
     }
   }
-  std::vector<locking::Resource> resources;
+  std::vector<sql::TableName> names;
   for (const ExpiringTable& table : expiring_tables_) {
     const bool is_related = table.has_children && table.deletion_accesses.ConflictsWith(accesses);
     const bool may_continue_load =
-        (table.has_children || may_add_children) && table.database == database;
+        (table.has_children || may_add_children) && table.name.database == database;
     if (is_related || (may_continue_load && IsPaused(table.resource))) {
-      resources.push_back(table.resource);
+      names.push_back(table.name);
     }
   }
-  return resources;
+  return names;
 }
 
 std::shared_ptr<const ExpirationPause> ExpirationControl::PauseExpiration(
     locking::Resource resource) {
+  PauseEntry& entry = GetEntry(resource);
+  entry.end_time = clock_->GetMonotonicTime() + kPauseRetention;
+  return entry.pause;
+}
+
+std::shared_ptr<ExpirationPause> ExpirationControl::MarkUnfinishedLoad(
+    const sql::TableName& table) {
+  PauseEntry& entry =
+      GetEntry(MakeExpirationResource(table.database, ddl::MakeLoadMarkerName(table.name)));
+  entry.is_marker = true;
+  return entry.pause;
+}
+
+ExpirationControl::PauseEntry& ExpirationControl::GetEntry(locking::Resource resource) {
   PauseEntry& entry = pauses_[resource];
   if (entry.pause == nullptr) {
     entry.pause = std::make_shared<ExpirationPause>(lock_service_, resource);
   }
-  entry.last_use_time = clock_->GetMonotonicTime();
   if (!timer_.is_pending()) timer_.Start(kMaintenancePeriod, [this] { MaintainPauses(); });
-  return entry.pause;
+  return entry;
 }
 
 // A global read lock also conflicts with the resource, so this looks for the resource itself.
@@ -124,11 +139,12 @@ bool ExpirationControl::IsPaused(locking::Resource resource) const {
 void ExpirationControl::MaintainPauses() {
   const MonotonicTime now = clock_->GetMonotonicTime();
   for (auto& [resource, entry] : pauses_) {
-    if (entry.pause.use_count() > 1) entry.last_use_time = now;
+    if (entry.is_marker ? entry.pause->TakeInterruption() : entry.pause.use_count() > 1)
+      entry.end_time = now + kPauseRetention;
     entry.pause->ReacquireLostLock();
   }
   std::erase_if(pauses_, [now](const auto& item) {
-    return now - item.second.last_use_time >= kPauseRetention;
+    return item.second.pause.use_count() == 1 && now >= item.second.end_time;
   });
   if (!pauses_.empty()) timer_.Start(kMaintenancePeriod, [this] { MaintainPauses(); });
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -13,6 +14,7 @@
 #include "io/event_loop.h"
 #include "locking/background_use.h"
 #include "locking/lock_service.h"
+#include "sql/ast.h"
 
 // Subjects row expiration to table locks, and pauses it while a dump is loaded. Such a load inserts
 // a parent long before the children that restrict its deletion.
@@ -21,7 +23,8 @@ namespace twinleaf::aggregator {
 // Returns the resource that the expiration of a table writes, and that a pause locks for reading.
 locking::Resource MakeExpirationResource(std::string_view database, std::string_view table_name);
 
-// A cluster-wide lock that blocks only the expiration of one table.
+// A cluster-wide lock that blocks only the expiration of one table, or that marks an unfinished
+// load of that table and blocks nothing.
 class ExpirationPause {
  public:
   // `service` must outlive this object.
@@ -32,6 +35,9 @@ class ExpirationPause {
   bool is_pending() const { return is_pending_; }
   // Starts another attempt if the lock has been refused or lost.
   void ReacquireLostLock();
+  // Makes the marker of a load last as long as the load's pause.
+  void RecordInterruption() { is_interrupted_ = true; }
+  bool TakeInterruption() { return std::exchange(is_interrupted_, false); }
 
  private:
   void AcquireLock();
@@ -39,6 +45,7 @@ class ExpirationPause {
   locking::LockService* service_;
   const locking::Resource resource_;
   bool is_pending_ = true;
+  bool is_interrupted_ = false;
   std::unique_ptr<locking::ClusterLock> lock_;
 };
 
@@ -56,22 +63,25 @@ class ExpirationControl {
   bool IsPaused(const catalog::Table& table) const;
   bool HasRemotePause(const catalog::Table& table);
 
-  // Returns the resources to pause before an insertion into `database` with `accesses` that checks
+  // Returns the tables to pause before an insertion into `database` with `accesses` that checks
   // no foreign keys. These are the parents among the tables with a TTL whose deletions use a table
   // of `accesses`, or that are in `database` and already paused. `may_add_children` extends the
   // latter to tables without children.
-  std::vector<locking::Resource> ListPausesForInsertion(const catalog::Catalog& catalog,
-                                                        std::string_view database,
-                                                        const locking::ResourceSet& accesses,
-                                                        bool may_add_children);
+  std::vector<sql::TableName> ListPausesForInsertion(const catalog::Catalog& catalog,
+                                                     std::string_view database,
+                                                     const locking::ResourceSet& accesses,
+                                                     bool may_add_children);
 
   // The pause ends some time after its last user has destroyed the result, because another
   // connection may continue the load.
   std::shared_ptr<const ExpirationPause> PauseExpiration(locking::Resource resource);
+  // Tells the master that the load of `table` is unfinished. The marker ends with
+  // its last user, unless a user has recorded an interruption.
+  std::shared_ptr<ExpirationPause> MarkUnfinishedLoad(const sql::TableName& table);
 
  private:
   struct ExpiringTable {
-    std::string database;
+    sql::TableName name;
     locking::Resource resource = 0;
     locking::ResourceSet deletion_accesses;
     bool has_children = false;
@@ -79,9 +89,11 @@ class ExpirationControl {
 
   struct PauseEntry {
     std::shared_ptr<ExpirationPause> pause;
-    MonotonicTime last_use_time;
+    MonotonicTime end_time;  // If it has no user then.
+    bool is_marker = false;
   };
 
+  PauseEntry& GetEntry(locking::Resource resource);
   bool IsPaused(locking::Resource resource) const;
   void MaintainPauses();
 

@@ -98,7 +98,10 @@ TableLocks::TableLocks(Session* session)
   gate_->AddSession(used_resources_);
 }
 
-TableLocks::~TableLocks() { gate_->RemoveSession(used_resources_); }
+TableLocks::~TableLocks() {
+  gate_->RemoveSession(used_resources_);
+  for (const auto& marker : load_markers_) marker->RecordInterruption();
+}
 
 Status TableLocks::Acquire(Kind kind, const ResourceSet& resources) {
   const SqlThread& thread = session_->thread();
@@ -170,13 +173,20 @@ Status TableLocks::AdmitExpiringTable(std::string_view database, std::string_vie
   if (!IsLoadingDump() || session_->metadata().catalog->FindTable(database, name) != nullptr) {
     return OkStatus();
   }
-  return PauseExpiration(MakeExpirationResource(database, name));
+  is_loading_definitions_ = true;
+  return PauseExpiration({std::string(database), std::string(name)});
+}
+
+void TableLocks::HandleQuit() {
+  // A dump that saves the setting in this variable ends with a statement that restores it.
+  if (session_->GetUserVariable("old_foreign_key_checks").is_null()) load_markers_.clear();
 }
 
 void TableLocks::EndStatement() {
   session_->transaction().data().SetAdmittedCatalogVersion(0);
   if (!IsLoadingDump() && !used_resources_->HasWrites()) {
     expiration_pauses_.clear();
+    load_markers_.clear();
     is_loading_definitions_ = false;
   }
   if (expects_definition_change_ || HasLocks()) UpdateLocksAfterStatement();
@@ -204,18 +214,23 @@ bool TableLocks::IsLoadingDump() const {
 Status TableLocks::PauseExpirationForInsertion(std::string_view database,
                                                const ResourceSet& accesses) {
   SqlThread& thread = session_->thread();
-  for (const locking::Resource resource : thread.expiration_control().ListPausesForInsertion(
+  for (const sql::TableName& table : thread.expiration_control().ListPausesForInsertion(
            *thread.GetMetadata()->catalog, database, accesses, is_loading_definitions_)) {
-    TL_RETURN_IF_ERROR(PauseExpiration(resource));
+    TL_RETURN_IF_ERROR(PauseExpiration(table));
   }
   return OkStatus();
 }
 
-Status TableLocks::PauseExpiration(locking::Resource resource) {
+Status TableLocks::PauseExpiration(const sql::TableName& table) {
   SqlThread& thread = session_->thread();
-  const std::shared_ptr<const ExpirationPause> pause =
-      thread.expiration_control().PauseExpiration(resource);
+  const std::shared_ptr<const ExpirationPause> pause = thread.expiration_control().PauseExpiration(
+      MakeExpirationResource(table.database, table.name));
   if (std::ranges::count(expiration_pauses_, pause) == 0) expiration_pauses_.push_back(pause);
+  // An application that only inserts without checks can end in any way.
+  if (is_loading_definitions_ || !session_->settings().generates_id_for_zero) {
+    const auto marker = thread.expiration_control().MarkUnfinishedLoad(table);
+    if (std::ranges::count(load_markers_, marker) == 0) load_markers_.push_back(marker);
+  }
   for (const MonotonicTime deadline = ComputeDeadline(); pause->is_pending();) {
     TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kExpirationPollPeriod, deadline));
   }

@@ -98,6 +98,8 @@ class TableLocks {
 
   // Call it before the session creates a table of this name that may have a TTL.
   Status AdmitExpiringTable(std::string_view database, std::string_view name);
+  // Call it if the client ends the session with COM_QUIT. Otherwise its load is interrupted.
+  void HandleQuit();
 
  private:
   struct HeldLock;
@@ -120,7 +122,7 @@ class TableLocks {
   bool IsLoadingDump() const;
   Status PauseExpirationForInsertion(std::string_view database,
                                      const locking::ResourceSet& accesses);
-  Status PauseExpiration(locking::Resource resource);
+  Status PauseExpiration(const sql::TableName& table);
   void UpdateLocksAfterStatement();
   void AcceptDefinitions();
   size_t HashProtectedState(const HeldLock& held) const;
@@ -131,6 +133,7 @@ class TableLocks {
   io::FiberEvent event_;
   std::array<std::unique_ptr<HeldLock>, static_cast<size_t>(Kind::kCount)> locks_;
   std::vector<std::shared_ptr<const ExpirationPause>> expiration_pauses_;
+  std::vector<std::shared_ptr<ExpirationPause>> load_markers_;
   Status loss_;
   bool is_waiting_ = false;
   bool expects_definition_change_ = false;

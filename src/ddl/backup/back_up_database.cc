@@ -133,6 +133,12 @@ class BackupWriter {
       }
     }
     TL_RETURN_IF_ERROR(lock_status);
+    manifest_.clear_child_counts();
+    for (const auto& [table_name, table] : database_.tables) {
+      if (!table->FindTtlColumn()) continue;
+      (*manifest_.mutable_child_counts())[table->id] =
+          builder.catalog().GetReferencingKeys(*table).size();
+    }
     if (manifest_.has_archive_position()) RecordCatalogPosition(builder.catalog());
     context_ = MakeTaskContext(files_, database_);
     context_.set_change_log_id(builder.AllocateId());
@@ -165,7 +171,33 @@ class BackupWriter {
     TL_RETURN_IF_ERROR(RunWithRetries(job_.resources(), check_job,
                                       [this](Cursor& /*cursor*/) { return CopyDefinitions(); }));
     TL_RETURN_IF_ERROR(job_.CheckRunning());
-    return files_.WriteManifest(manifest_);
+    TL_RETURN_IF_ERROR(files_.WriteManifest(manifest_));
+    if (job_.resources().transport->GetClusterVersion() >= cluster_version::kSafetyFixes)
+      row_count_ = CountSnapshotRows().value_or(row_count_);
+    return OkStatus();
+  }
+
+  // Only the files show which of the changed rows had been copied.
+  StatusOr<uint64_t> CountSnapshotRows() {
+    uint64_t row_count = 0;
+    std::vector<BackupTask> tasks;
+    for (const PartitionContents& contents : manifest_.partitions()) {
+      if (contents.changes().entry_count() == 0) {
+        row_count += contents.rows().entry_count();
+        continue;
+      }
+      BackupTask& task = tasks.emplace_back();
+      task.set_kind(BackupTask::COUNT_ROWS);
+      task.set_partition(tasks.size() - 1);
+      *task.mutable_contents() = contents;
+    }
+    if (tasks.empty()) return row_count;
+    TL_ASSIGN_OR_RETURN(
+        const std::vector<TaskReport> reports,
+        task_service_.RunTasks(context_, tasks, kTasksPerLeaf,
+                               [this](uint64_t /*row_count*/) { return job_.CheckRunning(); }));
+    for (const TaskReport& report : reports) row_count += report.row_count();
+    return row_count;
   }
 
   // Runs after the snapshot, so a restored table generates no value that was in use before it, even
@@ -301,6 +333,19 @@ Status CopyPartition(const TaskAttempt& attempt) {
   TL_RETURN_IF_ERROR(writer.Finish());
   *attempt.report.mutable_segment() = std::move(segment);
   return OkStatus();
+}
+
+Status CountRows(const TaskAttempt& attempt) {
+  constexpr uint64_t kRowsPerYield = 4096;
+  BackupRowCursor rows(attempt.files, attempt.request.task().contents());
+  uint64_t row_count = 0;
+  while (rows.Next()) {
+    if (++row_count % kRowsPerYield != 0) continue;
+    io::YieldFiber();
+    TL_RETURN_IF_ERROR(attempt.check_cancellation());
+  }
+  attempt.report.set_row_count(row_count);
+  return rows.status();
 }
 
 StatusOr<StatementResult> BackUpDatabase(const sql::BackupStatement& statement,

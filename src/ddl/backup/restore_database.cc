@@ -18,6 +18,7 @@
 #include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
+#include "ddl/jobs/expiration_holds.h"
 #include "ddl/load/bulk_load.h"
 #include "ddl/names.h"
 #include "ddl/parallel.h"
@@ -124,6 +125,8 @@ class Restorer {
       if (!view.is_restored) view.creator_name = view.creator_host = "";
     }
     ReplaceStorage(table, builder);
+    for (catalog::Index& index : table.indexes)
+      index.folds_dotted_i &= builder.session().active_version >= cluster_version::kSafetyFixes;
     for (size_t i = 1; i < table.indexes.size(); ++i) {
       catalog::Index& index = table.indexes[i];
       const bool is_violated =
@@ -178,6 +181,12 @@ class Restorer {
                       FormatTimestamp(context_.until_wall_time(), job_.session().time_zone)));
       }
     }
+    for (const auto& [name, table] : source_.tables) {
+      if (!table->FindTtlColumn()) continue;
+      const auto entry = manifest.child_counts().find(table->id);
+      child_counts_[table->id] = std::max<size_t>(
+          CountChildren(*table), entry == manifest.child_counts().end() ? 0 : entry->second);
+    }
     if (statement_.table) TL_RETURN_IF_ERROR(SelectTable(*statement_.table));
     for (const auto& [name, table] : source_.tables) {
       source_tables_[table->id] = table;
@@ -191,6 +200,30 @@ class Restorer {
     }
     context_.MergeFrom(MakeTaskContext(files_, source_));
     return OkStatus();
+  }
+
+  // Returns the number of foreign keys in `source_` that reference `parent`.
+  size_t CountChildren(const Table& parent) const {
+    size_t count = 0;
+    for (const auto& [name, table] : source_.tables) {
+      count += std::ranges::count_if(table->foreign_keys, [&](const catalog::ForeignKey& key) {
+        return key.References(parent);
+      });
+    }
+    return count;
+  }
+
+  // Keeps `table` from expiring the rows of children that a later statement may restore.
+  void PlanExpirationHold(TableId source_id, const Table& table, Step& publication,
+                          ChangeBuilder& builder) const {
+    const auto entry = child_counts_.find(source_id);
+    // No other child can reference a copy.
+    if (entry == child_counts_.end() || name_ != source_.name ||
+        statement_.table.value_or(table.name) != table.name ||
+        CountChildren(table) >= entry->second) {
+      return;
+    }
+    AddExpirationHold(table.id, entry->second, builder.evaluation().statement_time, publication);
   }
 
   Status PinLog(const ArchivePosition& position) {
@@ -300,6 +333,7 @@ class Restorer {
       }
       TableChange& change = AddDefinition(table, publication);
       builder.AddParentVersions(table, publication);
+      PlanExpirationHold(entry.table_id(), table, publication, builder);
       if (statement_.table) {
         table.name = MakeInternalName(table.name);
       } else {
@@ -353,7 +387,8 @@ class Restorer {
   TaskService& task_service_;
   std::string name_;  // Of the target database.
   StatementResult result_;
-  catalog::Database source_;  // With only the tables that are restored.
+  std::map<TableId, size_t> child_counts_;  // See Manifest.child_counts.
+  catalog::Database source_;                // With only the tables that are restored.
   std::map<TableId, catalog::TablePointer> source_tables_;
   TaskContext context_;
   std::optional<archive::ArchivePin> pin_;

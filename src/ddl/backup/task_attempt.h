@@ -30,6 +30,7 @@ struct TaskAttempt {
 
 // In back_up_database.cc.
 Status CopyPartition(const TaskAttempt& attempt);
+Status CountRows(const TaskAttempt& attempt);
 // In restore_tasks.cc.
 Status VerifySource(const TaskAttempt& attempt);
 Status LoadSource(const TaskAttempt& attempt);

@@ -24,6 +24,8 @@ Status RunTask(const TaskAttempt& attempt) {
   switch (attempt.request.task().kind()) {
     case BackupTask::COPY_PARTITION:
       return CopyPartition(attempt);
+    case BackupTask::COUNT_ROWS:
+      return CountRows(attempt);
     case BackupTask::VERIFY:
       return VerifySource(attempt);
     case BackupTask::LOAD:

@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "ddl/jobs/row_expiration.h"
@@ -23,6 +24,10 @@ using namespace std::chrono_literals;
 
 constexpr std::string_view kKeyPrefix = "expiration_hold/";
 constexpr Duration kHoldLifetime = 6h;
+constexpr Duration kUnfinishedHoldLifetime = 7 * 24h;
+// A load has finished once its pause has outlasted its marker by this time. The locks of a failed
+// aggregator, and those of connections that were interrupted together, end closer to each other.
+constexpr Duration kCompletionDelay = 10s;
 // A load whose pauses span this time is resumed after a failure, not repeated. Its children can
 // then be incomplete although each has rows.
 constexpr Duration kLongLoadDuration = 2min;
@@ -36,27 +41,32 @@ struct Hold {
 
   WallTime first_time;
   WallTime last_time;
+  bool is_unfinished = false;
+  size_t child_count = 0;  // See AddExpirationHold().
 };
 
 std::string MakeKey(TableId id) { return fmt::format("{}{}", kKeyPrefix, id); }
 
 std::string EncodeHold(const Hold& hold) {
-  return fmt::format("{} {}", hold.first_time.time_since_epoch() / 1s,
-                     hold.last_time.time_since_epoch() / 1s);
+  return fmt::format("{} {} {:d} {}", hold.first_time.time_since_epoch() / 1s,
+                     hold.last_time.time_since_epoch() / 1s, hold.is_unfinished, hold.child_count);
 }
 
 std::optional<Hold> FindHold(const topology::ClusterMap& map, TableId id) {
   const auto& entries = map.state().catalog().entries();
   const auto entry = entries.find(MakeKey(id));
   if (entry == entries.end()) return std::nullopt;
-  const std::pair<std::string, std::string> fields = absl::StrSplit(entry->second, ' ');
+  std::vector<std::string> fields = absl::StrSplit(entry->second, ' ');
+  fields.resize(4, "0");
+  size_t child_count = 0;
   int64_t first_seconds = 0;
   int64_t last_seconds = 0;
-  if (!absl::SimpleAtoi(fields.first, &first_seconds) ||
-      !absl::SimpleAtoi(fields.second, &last_seconds)) {
+  if (!absl::SimpleAtoi(fields[3], &child_count) || !absl::SimpleAtoi(fields[0], &first_seconds) ||
+      !absl::SimpleAtoi(fields[1], &last_seconds)) {
     return std::nullopt;
   }
-  return Hold{WallTime(first_seconds * 1s), WallTime(last_seconds * 1s)};
+  return Hold{WallTime(first_seconds * 1s), WallTime(last_seconds * 1s), fields[2] == "1",
+              child_count};
 }
 
 // Returns whether `table` has children, and each of them has rows.
@@ -72,6 +82,12 @@ StatusOr<bool> HasLoadedChildren(const catalog::Table& table, const catalog::Cat
 
 }  // namespace
 
+std::string MakeLoadMarkerName(std::string_view name) { return fmt::format("{} load ", name); }
+
+void AddExpirationHold(TableId id, size_t child_count, WallTime now, Step& step) {
+  (*step.mutable_puts())[MakeKey(id)] = EncodeHold({now, now, /*is_unfinished=*/true, child_count});
+}
+
 ExpirationHolds::ExpirationHolds(const Resources& resources, CatalogStore& store)
     : resources_(resources), store_(store), fibers_(resources.environment.loop) {}
 
@@ -79,15 +95,30 @@ void ExpirationHolds::RecordPause(const catalog::Table& table) {
   const std::optional<WallTime> now = resources_.control_client->GetConfirmedWallTime();
   const std::optional<Hold> hold = FindHold(*resources_.control_client->GetMap(), table.id);
   if (!now) return;
+  bool is_unfinished = resources_.is_expiration_paused(
+      {.database = table.database, .name = MakeLoadMarkerName(table.name)});
+  if (is_unfinished) {
+    marker_times_[MakeKey(table.id)] = *now;
+  } else if (hold && hold->is_unfinished) {
+    const WallTime marker_time = marker_times_.try_emplace(MakeKey(table.id), *now).first->second;
+    // A remote pause can have a remote marker.
+    is_unfinished =
+        *now - marker_time < kCompletionDelay || !resources_.is_expiration_paused(table);
+  }
   if (hold) {
     Interruptions& interruptions = interruptions_[MakeKey(table.id)];
     if (interruptions.hold_start_time != hold->first_time) interruptions = {hold->first_time, *now};
     const Duration duration = *now - std::exchange(interruptions.last_pause_time, *now);
     if (duration >= kMinInterruptionDuration) interruptions.total_duration += duration;
-    if (*now - hold->last_time < (hold->IsLongLoad() ? kRenewalInterval : kLongLoadDuration))
+    if (*now - hold->last_time < (hold->IsLongLoad() ? kRenewalInterval : kLongLoadDuration)) {
+      if (is_unfinished != hold->is_unfinished) {
+        QueueChange(MakeKey(table.id),
+                    EncodeHold({hold->first_time, hold->last_time, is_unfinished}));
+      }
       return;
+    }
   }
-  QueueChange(MakeKey(table.id), EncodeHold({hold ? hold->first_time : *now, *now}));
+  QueueChange(MakeKey(table.id), EncodeHold({hold ? hold->first_time : *now, *now, is_unfinished}));
 }
 
 void ExpirationHolds::RecordPass(TableId id, WallTime start_time) {
@@ -121,12 +152,22 @@ StatusOr<bool> ExpirationHolds::CheckHold(const catalog::TablePointer& table,
     return true;
   }
   access::DataClient& client = *resources_.data_client;
-  bool has_ended = *now - hold->last_time >= kHoldLifetime;
+  const Duration lifetime = hold->is_unfinished ? kUnfinishedHoldLifetime : kHoldLifetime;
+  bool has_ended = *now - hold->last_time >= lifetime;
   // Recurring loads renew the hold, which would otherwise never end.
   if (const auto entry = interruptions_.find(MakeKey(table->id));
       entry != interruptions_.end() && entry->second.hold_start_time == hold->first_time) {
-    has_ended |=
-        entry->second.total_duration + (*now - entry->second.last_pause_time) >= kHoldLifetime;
+    has_ended |= entry->second.total_duration + (*now - entry->second.last_pause_time) >= lifetime;
+  }
+  has_ended |=
+      hold->child_count != 0 && catalog.GetReferencingKeys(*table).size() >= hold->child_count;
+  if (!has_ended && hold->is_unfinished) {
+    if (reported_keys_.insert(MakeKey(table->id)).second) {
+      spdlog::warn(
+          "The TTL of table {} is paused for up to {} hours, because its load is unfinished",
+          table->id, lifetime / 1h);
+    }
+    return true;
   }
   if (!has_ended && !hold->IsLongLoad()) {
     TL_ASSIGN_OR_RETURN(has_ended, HasLoadedChildren(*table, catalog, client));
@@ -144,7 +185,11 @@ StatusOr<bool> ExpirationHolds::CheckHold(const catalog::TablePointer& table,
 }
 
 void ExpirationHolds::QueueChange(const std::string& key, std::optional<std::string> value) {
-  if (!value) interruptions_.erase(key);
+  if (!value) {
+    interruptions_.erase(key);
+    marker_times_.erase(key);
+    reported_keys_.erase(key);
+  }
   pending_changes_[key] = std::move(value);
   if (fibers_.size() == 0) fibers_.Start([this] { SubmitChanges(); });
 }

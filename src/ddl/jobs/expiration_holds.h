@@ -3,18 +3,28 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "catalog/table.h"
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
+#include "ddl/jobs/job.pb.h"
 #include "io/fiber.h"
 
 // The load of a dump pauses row expiration with a lock, which ends soon after the last connection.
-// No statement marks the end of a load, so the master records each pause in the catalog as a hold,
-// which keeps the rows for some hours if the load may be continued.
+// The master records each pause in the catalog as a hold. That keeps the rows for days if the load
+// is known to be unfinished, and for hours if the rows suggest that it may be continued.
 namespace twinleaf::ddl {
+
+// An unfinished load of the table `name` also pauses the table of this name, which cannot exist.
+std::string MakeLoadMarkerName(std::string_view name);
+
+// Makes `step` store the hold of an unfinished load for the restored table `id`. It ends once
+// `child_count` foreign keys reference the table.
+void AddExpirationHold(TableId id, size_t child_count, WallTime now, Step& step);
 
 class ExpirationHolds {
  public:
@@ -48,7 +58,10 @@ class ExpirationHolds {
   CatalogStore& store_;
   std::map<std::string, std::optional<std::string>> pending_changes_;
   std::map<std::string, Interruptions> interruptions_;  // By the key of the hold.
-  std::map<TableId, WallTime> pass_times_;  // The start of the last pass that met no hold.
+  // When this master last saw the marker of an unfinished load, or first saw the hold of one.
+  std::map<std::string, WallTime> marker_times_;  // By the key of the hold.
+  std::set<std::string> reported_keys_;           // Of the unfinished holds that the log names.
+  std::map<TableId, WallTime> pass_times_;        // The start of the last pass that met no hold.
   io::FiberGroup fibers_;
 };
 

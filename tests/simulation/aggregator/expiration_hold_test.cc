@@ -1,7 +1,5 @@
 // Row expiration keeps the parents of a dump whose load has stopped and may be continued.
 
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "tests/simulation/aggregator/cluster_fixture.h"
@@ -39,6 +37,12 @@ class ExpirationHoldTest : public ClusterFixture {
     }
   }
 
+  void Quit() { client_->SendCommand("\1"); }  // COM_QUIT
+
+  void ShiftWallClocks(Duration duration) {
+    for (SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(duration);
+  }
+
   bool HasHold() {
     return std::ranges::any_of(GetState().catalog().entries(), [](const auto& entry) {
       return entry.first.starts_with("expiration_hold/");
@@ -62,7 +66,7 @@ TEST_F(ExpirationHoldTest, AnInterruptedLoadKeepsParentsAcrossAFailover) {
 }
 
 TEST_F(ExpirationHoldTest, ALoadThatAddsItsForeignKeysLastKeepsParents) {
-  LoadFile(0, {kCreateCarts, "CREATE TABLE orders (cart INT)"});
+  LoadFile(0, {kCreateCarts, "CREATE TABLE orders (cart INT)", "SET foreign_key_checks = 1"});
   cluster_->RunFor(kResumptionTime);
   LoadFile(1, {kInsertOldCarts});
   LoadFile(2, {"INSERT INTO orders VALUES (1), (2)"});
@@ -77,9 +81,9 @@ TEST_F(ExpirationHoldTest, ALongLoadKeepsParentsForHoursAlthoughEachChildHasRows
     Execute(statement);
   Execute("INSERT INTO orders VALUES (1)");
   cluster_->RunFor(2min);
-  client_.reset();
+  Quit();
   ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
-  for (SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(6h);
+  ShiftWallClocks(6h);
   EXPECT_EQ(CountCartsAfter(15s), "1");
 }
 
@@ -89,7 +93,7 @@ TEST_F(ExpirationHoldTest, RecurringLoadsDoNotStopTheExpiration) {
   LoadFile(0, {kInsertOldCarts});
   const auto run_load_after = [&](Duration interruption) {
     cluster_->RunFor(kResumptionTime);
-    for (SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(interruption);
+    ShiftWallClocks(interruption);
     cluster_->RunFor(5s);
     LoadFile(0, {"INSERT INTO orders VALUES (1)"});
   };
@@ -119,11 +123,67 @@ TEST_F(ExpirationHoldTest, RowsThatExpiredSinceTheLastPassCauseNoHold) {
   EXPECT_TRUE(HasHold());
 }
 
-// An expected failure: journal/bugs/open/expiration-during-interrupted-load.md.
 TEST_F(ExpirationHoldTest, AShortLoadThatIsInterruptedWithinAChildKeepsParents) {
   LoadFile(0, {kCreateCarts, kCreateOrders, kInsertOldCarts, "INSERT INTO orders VALUES (1)"});
-  const std::string cart_count = CountCartsAfter(kResumptionTime);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cart_count, "3"), "\"1\"");
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
+  ShiftWallClocks(72h);
+  ASSERT_EQ(CountCartsAfter(15s), "3");
+  LoadFile(1, {"INSERT INTO orders VALUES (2)"});
+  cluster_->RunFor(kResumptionTime);
+  ShiftWallClocks(6h);
+  EXPECT_EQ(CountCartsAfter(15s), "2");
+}
+
+TEST_F(ExpirationHoldTest, ALoadWhoseAggregatorFailsKeepsAParentThatExpiresLater) {
+  Execute("SET foreign_key_checks = 0");
+  Execute(kCreateCarts);
+  Execute("INSERT INTO carts VALUES (1, NOW() - INTERVAL 1 DAY + INTERVAL 10 SECOND)");
+  cluster_->RunFor(2s);
+  cluster_->GetAggregator(2).Kill();
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "1");
+  ShiftWallClocks(7 * 24h);
+  EXPECT_EQ(CountCartsAfter(15s), "0");
+}
+
+TEST_F(ExpirationHoldTest, AClientThatQuitsBeforeTheEndOfItsDumpKeepsParents) {
+  Execute("SET @OLD_FOREIGN_KEY_CHECKS = @@FOREIGN_KEY_CHECKS, FOREIGN_KEY_CHECKS = 0");
+  for (const std::string_view statement : {kCreateCarts, kCreateOrders, kInsertOldCarts})
+    Execute(statement);
+  Execute("INSERT INTO orders VALUES (1)");
+  Quit();
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "3");
+}
+
+TEST_F(ExpirationHoldTest, RowsExpireAfterAClientHasLoadedAFileAndQuit) {
+  Execute("SET foreign_key_checks = 0");
+  for (const std::string_view statement : {kCreateCarts, kCreateOrders, kInsertOldCarts})
+    Execute(statement);
+  Execute("INSERT INTO orders VALUES (1)");
+  cluster_->RunFor(3s);
+  Quit();
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "1");
+}
+
+TEST_F(ExpirationHoldTest, ARestoredParentWaitsForAllItsChildren) {
+  Execute("CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME)");
+  Execute(kCreateOrders);
+  Execute("CREATE DATABASE billing");
+  Execute("CREATE TABLE billing.disputes (cart INT REFERENCES shop.carts (id))");
+  Execute(kInsertOldCarts);
+  Execute("INSERT INTO orders VALUES (1), (3)");
+  Execute("INSERT INTO billing.disputes VALUES (2)");
+  Execute("ALTER TABLE carts TTL = time + INTERVAL 1 DAY");
+  Execute("BACKUP DATABASE shop TO 'shop'");
+  Execute("BACKUP DATABASE billing TO 'billing'");
+  Execute("DROP DATABASE billing");
+  Execute("DROP TABLE orders, carts");
+  for (const std::string_view table : {"carts", "orders"}) {
+    Execute(fmt::format("RESTORE TABLE shop.{} FROM 'shop'", table));
+    ASSERT_EQ(CountCartsAfter(12s), "3");
+  }
+  Execute("RESTORE DATABASE billing FROM 'billing'");
+  Execute("DELETE FROM orders WHERE cart = 3");
+  EXPECT_EQ(CountCartsAfter(12s), "2");
 }
 
 TEST_F(ExpirationHoldTest, ALoadKeepsParentsIfItsAggregatorCannotReachTheMaster) {
@@ -139,7 +199,7 @@ TEST_F(ExpirationHoldTest, ALoadKeepsParentsIfItsAggregatorCannotReachTheMaster)
 }
 
 TEST_F(ExpirationHoldTest, NewRowsExpireInATableThatWasCreatedWithoutChecks) {
-  LoadFile(0, {kCreateCarts});
+  LoadFile(0, {kCreateCarts, "SET foreign_key_checks = 1"});
   Execute("INSERT INTO carts VALUES (1, NOW() - INTERVAL 1 DAY + INTERVAL 5 SECOND)");
   EXPECT_EQ(CountCartsAfter(kResumptionTime), "0");
   ASSERT_TRUE(HasHold());
