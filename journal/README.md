@@ -118,28 +118,22 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
-- [ALTER TABLE converts BIT to other text than MySQL (open)](bugs/open/alter-converts-bits-to-digits.md)
+- [ALTER TABLE ignores ALGORITHM = INSTANT (open)](bugs/open/alter-ignores-instant-algorithm.md)
 - [ALTER TABLE rounds values that MySQL keeps (open)](bugs/open/alter-rounds-doubles.md)
-- [ALTER TABLE runs two statements that MySQL refuses (open)](bugs/open/alter-table-lacks-two-errors.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [The binary log loads some large values whole (open)](bugs/open/binary-log-converts-whole-values.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
-- [Table definitions and the variables of loads use the default collation (open)](bugs/open/definitions-and-loads-use-default-collation.md)
 - [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
-- [A dump can have constraints that MySQL refuses (open)](bugs/open/dump-has-constraints-that-mysql-refuses.md)
-- [Row expiration can resume before an interrupted load is complete (open)](bugs/open/expiration-during-interrupted-load.md)
 - [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
-- [A full-text search takes a dotted capital I as an accented letter (open)](bugs/open/fulltext-word-with-dotted-i.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Compactions and writes of large rows take uncounted memory (open)](bugs/open/large-rows-in-many-runs.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [A replica's table is incomplete while its rows are numbered (open)](bugs/open/numbering-truncates-table-of-replica.md)
-- [Release 0.4.0 cannot alter a table with an index that only 0.4.1 accepts (open)](bugs/open/old-release-cannot-alter-table-with-new-index.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [MySQL computes STORED columns again when it copies a table (open)](bugs/open/rebuild-recomputes-stored-columns.md)
@@ -151,10 +145,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
+- [Wrong generated values of release 0.4.0 stay in keys and in columns that depend on the time zone (open)](bugs/open/some-generated-values-stay-wrong.md)
 - [The binary log ignores sql_log_bin (open)](bugs/open/sql-log-bin-has-no-effect.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
-- [An undo statement changes the type of a JSON `TIMESTAMP` outside the range in UTC (open)](bugs/open/undo-changes-type-of-json-timestamp.md)
-- [The upgrade of generated values fails on a negative difference of unsigned columns (open)](bugs/open/upgrade-job-refuses-negative-difference.md)
 
 ## Fixed bugs: archive
 
@@ -205,6 +198,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [After USE, two drivers wrote to the previous database](bugs/fixed/clients/driver-database-tracking.md)
 - [A driver's own statement could consume the error of a rolled-back transaction](bugs/fixed/clients/driver-statement-consumes-rollback-error.md)
 - [IPv4 clients of an IPv6 socket got the wrong account](bugs/fixed/clients/dual-stack-hosts.md)
+- [A dump could have constraints that MySQL refuses](bugs/fixed/clients/dump-has-constraints-that-mysql-refuses.md)
 - [The dump of a table with a long name and a constraint did not load](bugs/fixed/clients/dump-has-long-constraint-names.md)
 - [mysqldump --all-databases wrote an empty dump](bugs/fixed/clients/dump-of-all-databases-was-empty.md)
 - [MySQL refused some definitions of a dump](bugs/fixed/clients/dump-refused-by-mysql.md)
@@ -422,6 +416,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: recovery
 
+- [BACKUP counted a changed row twice](bugs/fixed/recovery/backup-counts-changed-rows-twice.md)
 - [The binary log omitted changes after a forced recovery](bugs/fixed/recovery/binary-log-omits-changes-after-force.md)
 - [FORCE did not report the reference table's part of a cut transaction](bugs/fixed/recovery/cut-reference-writes-unreported.md)
 - [A deposed master's repair reverted later writes](bugs/fixed/recovery/deposed-master-repairs.md)
@@ -471,6 +466,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
 - [An undo statement deleted the children of a parent whose key had changed](bugs/fixed/recovery/undo-cascades-to-children.md)
 - [An undo statement changed the decimal numbers of a JSON column](bugs/fixed/recovery/undo-changes-json-numbers.md)
+- [An undo statement changed the type of a JSON `TIMESTAMP` outside the range in UTC](bugs/fixed/recovery/undo-changes-type-of-json-timestamp.md)
 - [An undo statement changed the types of binary, `TIMESTAMP` and integer scalars in JSON](bugs/fixed/recovery/undo-changes-types-of-json-scalars.md)
 - [The undo statements of FORCE deleted rows that a job or the repair had moved](bugs/fixed/recovery/undo-deletes-moved-rows.md)
 - [The undo statements of FORCE erased columns that were converted later](bugs/fixed/recovery/undo-erases-converted-column.md)
@@ -556,6 +552,8 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: schema
 
 - [ALTER TABLE could break a foreign key, a CHECK or a default](bugs/fixed/schema/alter-breaks-constraints.md)
+- [ALTER TABLE converted BIT to other text than MySQL](bugs/fixed/schema/alter-converts-bits-to-digits.md)
+- [ALTER TABLE accepted the lock of an alias](bugs/fixed/schema/alter-uses-lock-of-alias.md)
 - [ALTER TABLE with RENAME TO could fail after its other clauses took effect](bugs/fixed/schema/alter-with-rename-is-not-atomic.md)
 - [ALTER TABLE stored other values than MySQL](bugs/fixed/schema/altered-values.md)
 - [Adding AUTO_INCREMENT to a column that contains 0 was refused](bugs/fixed/schema/auto-increment-over-zero.md)
@@ -572,6 +570,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A dump included the table that CREATE TABLE ... SELECT fills](bugs/fixed/schema/dump-includes-unfinished-table.md)
 - [Row expiration resumed before a dump was loaded](bugs/fixed/schema/expiration-after-paused-load.md)
 - [Rows expired while a dump was loaded](bugs/fixed/schema/expiration-during-dump-load.md)
+- [Row expiration resumed before an interrupted load was complete](bugs/fixed/schema/expiration-during-interrupted-load.md)
 - [Inserts without foreign key checks stopped row expiration for hours, or for good](bugs/fixed/schema/expiration-hold-stops-live-table.md)
 - [Row expiration ignored `read_only`](bugs/fixed/schema/expiration-ignores-read-only.md)
 - [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)
@@ -601,6 +600,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Adding an AUTO_INCREMENT column never ended after a key update](bugs/fixed/schema/numbering-never-ends.md)
 - [The numbering of a column repeated ids that clients wrote meanwhile](bugs/fixed/schema/numbering-repeats-written-ids.md)
 - [An INSERT was refused while its omitted column got NOT NULL and a default](bugs/fixed/schema/old-default-meets-new-condition.md)
+- [Release 0.4.0 could not alter a table with an index that only 0.4.1 accepts](bugs/fixed/schema/old-release-cannot-alter-table-with-new-index.md)
 - [DROP, TRUNCATE and RENAME waited for as long as long transactions overlapped](bugs/fixed/schema/overlapping-writers-starve-drop.md)
 - [A default with a table qualifier failed after a rename](bugs/fixed/schema/qualified-default.md)
 - [Any schema change aborted queries that were sending rows](bugs/fixed/schema/query-aborted-by-schema-change.md)
@@ -608,6 +608,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A column could not be renamed and numbered at once](bugs/fixed/schema/renamed-column-not-numbered.md)
 - [TRUNCATE, DROP and RENAME overtook older writers](bugs/fixed/schema/replacement-overtakes-writers.md)
 - [A replanned statement deadlocked with a cutover](bugs/fixed/schema/replanned-statement-deadlocks-cutover.md)
+- [A restored parent expired before its children were restored](bugs/fixed/schema/restored-parent-expires.md)
 - [The table that a restore filled was listed and writable](bugs/fixed/schema/restored-table-is-listed-and-writable.md)
 - [TRUNCATE and RENAME committed half of a transaction](bugs/fixed/schema/transaction-split-by-truncate.md)
 - [RENAME during RESTORE TABLE gave two tables one name](bugs/fixed/schema/two-tables-with-one-name.md)
@@ -615,6 +616,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
 - [The job that computes generated values again refused valid rows](bugs/fixed/schema/upgrade-job-refuses-adjusted-values.md)
+- [The upgrade of generated values failed on a negative difference of unsigned columns](bugs/fixed/schema/upgrade-job-refuses-negative-difference.md)
 - [Wrong generated values of release 0.4.0 survived the upgrade](bugs/fixed/schema/upgrade-keeps-wrong-generated-values.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
 - [Definitions refused some expressions that MySQL accepts](bugs/fixed/schema/valid-expressions-refused-in-definitions.md)
@@ -643,7 +645,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some text results ignored the connection's collation](bugs/fixed/sql/default-collation-of-some-results.md)
 - [A default read a cast of the input instead of the stored value](bugs/fixed/sql/default-reads-cast-value.md)
 - [A default evaluated the inserted expression again](bugs/fixed/sql/default-repeated-inserted-expression.md)
+- [Table definitions and the variables of loads used the default collation](bugs/fixed/sql/definitions-and-loads-use-default-collation.md)
 - [A DELETE of a parent and its children gave error 1451](bugs/fixed/sql/delete-children-with-parent.md)
+- [DELETE IGNORE counted the rows that a foreign key had kept](bugs/fixed/sql/delete-ignore-counts-kept-rows.md)
 - [A DOUBLE parameter matched several BIGINT values](bugs/fixed/sql/double-parameter-id.md)
 - [UUID() and RAND() repeated within a statement](bugs/fixed/sql/duplicate-uuids.md)
 - [An ENUM was text after ROLLUP or MAX](bugs/fixed/sql/enum-after-grouping.md)
@@ -659,9 +663,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [SQL_CALC_FOUND_ROWS was refused with user-level locks](bugs/fixed/sql/found-rows-side-effects.md)
 - [A RANGE frame beyond the last date had only its peers](bugs/fixed/sql/frame-beyond-last-date.md)
 - [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
+- [A boolean search found rows with the relevance 0](bugs/fixed/sql/fulltext-finds-zero-relevance.md)
 - [Boolean searches with groups differed from MySQL's](bugs/fixed/sql/fulltext-group-order.md)
 - [A full-text prefix ignored accents in accent-sensitive collations](bugs/fixed/sql/fulltext-prefix-ignores-accents.md)
 - [A full-text prefix missed words with a dotted capital I](bugs/fixed/sql/fulltext-prefix-with-dotted-i.md)
+- [A full-text search took a dotted capital I as an accented letter](bugs/fixed/sql/fulltext-word-with-dotted-i.md)
 - [Text that a function creates ignored `collation_connection`](bugs/fixed/sql/function-result-collation.md)
 - [A column that became generated kept its values](bugs/fixed/sql/generated-column-kept-old-values.md)
 - [No search used a global key with a prefix](bugs/fixed/sql/global-prefix-key-unused.md)
@@ -692,13 +698,16 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A latin1 parameter changed in a temporary table's BLOB](bugs/fixed/sql/latin1-parameter-of-temporary-table.md)
 - [A latin1 TEXT column truncated values that fit](bugs/fixed/sql/latin1-text-capacity.md)
 - [Columns of release 0.2.0 silently merged keys that MySQL distinguishes](bugs/fixed/sql/legacy-collation-weights.md)
+- [A join of a legacy and a converted column depended on its plan](bugs/fixed/sql/legacy-join-depends-on-index.md)
 - [LIKE ignored NO_BACKSLASH_ESCAPES and wildcards as escapes](bugs/fixed/sql/like-escapes.md)
 - [LOAD DATA ran SET in the order of the columns](bugs/fixed/sql/load-assignment-order.md)
 - [The checks of LOAD DATA missed some values of SET](bugs/fixed/sql/load-checks-miss-indirect-values.md)
 - [LOAD DATA misread a date that passed through a variable](bugs/fixed/sql/load-date-through-variable.md)
 - [LOAD DATA dropped backslashes](bugs/fixed/sql/load-dropped-backslashes.md)
+- [Lines that LOAD DATA IGNORE skipped left gaps among the ids](bugs/fixed/sql/load-ignore-leaves-id-gaps.md)
 - [LOAD DATA ignored records instead of lines](bugs/fixed/sql/load-ignored-lines.md)
 - [A large LOAD DATA read the table that a temporary table hides](bugs/fixed/sql/load-ignored-temporary-table.md)
+- [LOAD DATA refused a binary field whose variable can become a text](bugs/fixed/sql/load-refuses-field-of-assigned-variable.md)
 - [LOAD DATA stored U+FFFD for invalid text](bugs/fixed/sql/load-replaced-invalid-text.md)
 - [A subquery of `information_schema` in `LOAD DATA` read the file instead](bugs/fixed/sql/load-subquery-read-the-file.md)
 - [LOAD DATA read a field as a number after a conditional assignment](bugs/fixed/sql/load-variable-took-assigned-type.md)
@@ -745,6 +754,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Time zone names were case-sensitive](bugs/fixed/sql/time-zone-name-case.md)
 - [One failed read made a time zone unknown](bugs/fixed/sql/time-zone-read-failure.md)
 - [UPDATE under two aliases was refused if it could change a generated key](bugs/fixed/sql/two-aliases-refused-for-generated-key.md)
+- [An UPDATE that changed nothing set ON UPDATE CURRENT_TIMESTAMP](bugs/fixed/sql/unchanged-update-sets-timestamp.md)
 - [UNION turned characters into question marks](bugs/fixed/sql/union-character-set.md)
 - [MODIFY changed which of two duplicates an upsert updates](bugs/fixed/sql/unique-key-order.md)
 - [A subquery ran in the wrong partition if the outer key could not match](bugs/fixed/sql/unmatchable-shard-key.md)

@@ -9,7 +9,7 @@ that fix.
 **Cause.** No literal has the SQL type of most of these scalars, and JSON text gives an integer a signedness by its size.
 
 **Fix.** `FormatJsonExpression` uses a cast where one exists, and otherwise a column of `JSON_TABLE` that has the type.
-[Some scalars](../../open/undo-changes-type-of-json-timestamp.md) still have no exact expression.
+[Some scalars](undo-changes-type-of-json-timestamp.md) needed a new function.
 
 **Cost.** A `TIMESTAMP` scalar takes about 190 bytes of the statement instead of 55. An aggregator with 512 MiB ran the statement for a
 document with 2,000 of them, and refused that for 25,000 with error 1041.

@@ -14,6 +14,6 @@ child has rows. Before each slice, the master also asks two leaves for a pause t
 A longer pause for all tables was rejected, because it would delay each application that creates its tables without foreign key checks.
 
 **Cost.** After a long load, or one without children, such a table can start to expire six hours late. A load adds a few catalog versions,
-and each slice one round trip. [Some cases remain](../../open/expiration-during-interrupted-load.md).
+and each slice one round trip. [A later fix](expiration-during-interrupted-load.md) detects interruptions.
 
 **Test.** `ExpirationHoldTest`.

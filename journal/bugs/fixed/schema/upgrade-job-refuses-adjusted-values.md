@@ -11,6 +11,6 @@ failed for good, and the table kept its wrong values. While the job ran, an `INS
 by the column that the job replaces.
 
 **Cost.** A right value that does not fit its column is stored adjusted. The catalog has one more field, which needs cluster version 6.
-[One case remains](../../open/upgrade-job-refuses-negative-difference.md).
+[One case](upgrade-job-refuses-negative-difference.md) was fixed later.
 
 **Test.** `test_upgrade_job_accepts_generated_values_that_ignore_has_adjusted`.

@@ -7,7 +7,7 @@
 **Cause.** InnoDB compares words in lower case, where `İ` is a plain `i`. The collation takes its dot as an accent.
 
 **Fix.** If the word or the prefix has that letter, the matcher also compares their lower cases. The index is unchanged, so
-[whole words and scores](../../open/fulltext-word-with-dotted-i.md) still differ.
+[whole words and scores](fulltext-word-with-dotted-i.md) needed another fix.
 
 **Cost.** Two searches for that letter for each word that differs from a prefix only in its accents.
 
