@@ -25,7 +25,7 @@ The rule: implement the effect if a result or a guarantee depends on it. Accept 
 | Buffer sizes, `optimizer_switch`, optimizer hints, `sql_buffer_result`, `ROW_FORMAT` and other storage options, `ALTER TABLE ... FORCE` | They change only speed or space |
 | `ALGORITHM` of `ALTER TABLE`; `lock_wait_timeout` while a schema job waits for transactions | Tools use them to avoid blocking a table, and every job is online. `INSTANT` does not refuse a long job, though |
 | `FLUSH PRIVILEGES`, `LOGS`, `STATUS` and plain `TABLES` | Nothing is cached, rotated or counted per session |
-| `sql_log_bin`, `sql_log_off`, `long_query_time` | There are no such logs. A binary log must honour the first |
+| `sql_log_off`, `long_query_time` | There are no such logs |
 | `sql_warnings` | It adds only an information string to a single-row `INSERT` |
 | `net_read_timeout` | `net_write_timeout` bounds the waits in both directions. Honouring it would halve that default |
 | `ANALYZE`, `OPTIMIZE` and `CHECK TABLE` | Their result row says that nothing was done, as for MySQL's engines that lack them |

@@ -90,6 +90,9 @@ struct MoveRecordPlacement {
 class DataSession;
 class ForcedRecovery;
 
+// No table has this id. It is among the tables of a commit that the binary log omits.
+inline constexpr TableId kUnloggedCommitId = 0xfe000002;
+
 // Work that a transaction defers until just before its commit.
 class CommitHook {
  public:
@@ -196,11 +199,17 @@ class DataSession {
   // call, or zero.
   uint64_t transaction_number() const { return transaction_number_; }
 
+  // Whether the binary log omits the session's commits. It must not change within a transaction,
+  // and needs cluster_version::kSafetyFixes.
+  bool omits_binary_log() const { return omits_binary_log_; }
+  void set_omits_binary_log(bool is_omitted) { omits_binary_log_ = is_omitted; }
+
  protected:
   void set_transaction_number(uint64_t number) { transaction_number_ = number; }
 
  private:
   uint64_t transaction_number_ = 0;
+  bool omits_binary_log_ = false;
 };
 
 // Records which keys are written. A put or deletion of a key that starts with one of

@@ -85,10 +85,10 @@ Status SchemaHistory::ApplyAttempt(const SchemaChange& attempt) {
   return OkStatus();
 }
 
-StatusOr<Timestamp> SchemaHistory::FindAllocationTimestamp(uint32_t id) const {
+StatusOr<SchemaChange> SchemaHistory::FindAllocation(uint32_t id) const {
   for (SchemaChangeAddress address = last_applied_;;) {
-    TL_ASSIGN_OR_RETURN(const SchemaChange change, ReadChange(address));
-    if (change.first_unused_id() <= id) return change.start_timestamp();
+    TL_ASSIGN_OR_RETURN(SchemaChange change, ReadChange(address));
+    if (change.first_unused_id() <= id) return change;
     address = change.previous();
   }
 }

@@ -24,8 +24,8 @@ class SchemaHistory {
   // Applies the next `attempt` of the log if it has taken effect, and waits until that is known.
   Status ApplyAttempt(const topology::SchemaChange& attempt);
 
-  // Returns a timestamp before the allocation of the table id or storage id `id`.
-  StatusOr<Timestamp> FindAllocationTimestamp(uint32_t id) const;
+  // Returns the change that has allocated the table id or storage id `id`.
+  StatusOr<topology::SchemaChange> FindAllocation(uint32_t id) const;
 
   const catalog::CatalogPointer& catalog() const { return catalog_; }
   uint64_t sequence_number() const { return last_applied_.sequence_number(); }

@@ -11,7 +11,9 @@
 
 #include "base/errors.h"
 #include "binlog/mysql_definition.h"
+#include "ddl/definitions/mysql_table_copy.h"
 #include "ddl/definitions/statements.h"
+#include "ddl/definitions/zoned_checks.h"
 #include "ddl/names.h"
 #include "introspection/definition_text.h"
 #include "introspection/information_schema.h"
@@ -74,10 +76,16 @@ std::optional<uint32_t> FindSourceColumn(const Table& old_table, const Table& ta
 struct ValueSettings {
   TimeZone time_zone;
   std::optional<WallTime> statement_time;
+  bool recomputes_stored_column = false;  // One that depends on the time zone.
 };
 
 // `column` of `table` is generated, or has an expression as its default.
 bool MayUseTimeZone(const Table& table, const Column& column) {
+  const auto value = ddl::BindStoredExpression(column.default_expression.value_or(""), table);
+  if (value.ok() && (*value)->HasAny(expression::kUsesColumns) &&
+      ddl::DependsOnTimeZone(column, **value)) {
+    return true;
+  }
   const std::string text = ToLowerAscii(column.default_expression.value_or(""));
   return column.type.id == TypeId::kTimestamp || text.find("unix") != std::string::npos ||
          std::ranges::any_of(table.columns, [&](const Column& input) {
@@ -92,19 +100,44 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
   if (!old_table.change_settings) return settings;
   for (const Column& column : table.columns) {
     const std::optional<uint32_t> position = old_table.FindColumnById(column.id);
-    if (column.is_hidden || !position || !old_table.columns[*position].is_hidden) continue;
+    if ((column.is_hidden && !column.IsIndexExpression()) || !position) continue;
+    if (const Column& old_column = old_table.columns[*position];
+        !old_column.is_hidden || old_column.IsIndexExpression()) {
+      continue;
+    }
     const std::optional<uint32_t> source = FindSourceColumn(old_table, table, column);
     bool uses_time_zone = false;
     if (source && !column.IsGenerated()) {
       const TypeId old_type = old_table.columns[*source].type.id;
       const bool uses_date = old_type == TypeId::kTime && column.type.HasDate();
       if (uses_date) settings.statement_time = old_table.change_settings->statement_time;
-      uses_time_zone =
-          uses_date || (old_type == TypeId::kTimestamp) != (column.type.id == TypeId::kTimestamp);
+      // A text can have a UTC offset.
+      const bool parses_time =
+          column.type.IsTemporal() &&
+          (old_table.columns[*source].type.IsString() || old_type == TypeId::kJson);
+      uses_time_zone = uses_date || parses_time ||
+                       (old_type == TypeId::kTimestamp) != (column.type.id == TypeId::kTimestamp);
     } else if (column.IsGenerated() || column.HasExpressionDefault()) {
       uses_time_zone = MayUseTimeZone(table, column);
     }
     if (uses_time_zone) settings.time_zone = old_table.change_settings->time_zone;
+  }
+  // A replica validates all checks when it adds one or copies the table.
+  if (std::ranges::any_of(table.checks,
+                          [&](const auto& check) { return ddl::IsZonedCheck(check, table); }))
+    settings.time_zone = old_table.change_settings->time_zone;
+  // A job gives such a column a new id or, in a key, compares its values in a condition.
+  for (const uint32_t position : ddl::ListZonedStoredColumns(old_table)) {
+    const Column& old_column = old_table.columns[position];
+    const bool is_replaced = std::ranges::any_of(table.columns, [&](const Column& column) {
+      return !column.is_hidden && column.id != old_column.id && column.IsGenerated() &&
+             FindSourceColumn(old_table, table, column) == position;
+    });
+    if (is_replaced || std::ranges::count(old_table.checks, ddl::MakeValueConditionName(old_column),
+                                          &catalog::CheckConstraint::name) != 0) {
+      settings.time_zone = old_table.change_settings->time_zone;
+      settings.recomputes_stored_column |= is_replaced;
+    }
   }
   return settings;
 }
@@ -394,6 +427,7 @@ class StatementCollector {
                                ignores_constraints && !HasSessionSettings(), values.time_zone,
                                GetSyntax());
     std::ranges::copy(padded_columns, std::back_inserter(alteration.last));
+    if (values.recomputes_stored_column) alteration.main.emplace_back("FORCE, ALGORITHM=COPY");
     const auto add = [&](const Table& target, const Clauses& clauses,
                          std::vector<SchemaStatement>& statements) {
       if (clauses.empty()) return;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/mysql_table_copy.h"
 #include "expression/evaluation_context.h"
 #include "expression/settings_dependence.h"
 
@@ -110,15 +111,10 @@ std::string FormatUtcOffset(UtcOffset offset) {
 TimeZoneFinder::TimeZoneFinder(const catalog::Table& table) : table_(table) {
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
     const catalog::Column& column = table.columns[position];
-    if (!column.IsGenerated() || column.is_hidden) continue;
+    if (!column.IsGenerated()) continue;
     StatusOr<expression::ExpressionPtr> value =
         ddl::BindStoredExpression(*column.default_expression, table);
-    if (!value.ok()) continue;
-    // The assignment to the column is a conversion too.
-    const DataType& type = (*value)->type();
-    if (MayUseTimeZone(**value) ||
-        (type.id == TypeId::kTimestamp) != (column.type.id == TypeId::kTimestamp) ||
-        (column.type.IsTemporal() && !type.IsTemporal())) {
+    if (value.ok() && ddl::DependsOnTimeZone(column, **value)) {
       columns_.push_back({position, *std::move(value)});
     }
   }

@@ -41,6 +41,11 @@ StoredRow GetValue(const Mutation& mutation) {
   return mutation.kind == Mutation::Kind::kPut ? StoredRow(mutation.value) : std::nullopt;
 }
 
+bool IsUnlogged(const PartitionChange& change) {
+  return std::ranges::count(change.tables, access::kUnloggedCommitId,
+                            &access::TableVersion::table_id) != 0;
+}
+
 // Follows the before-images of one change along the keys of its rows.
 class BeforeImageReader {
  public:
@@ -172,6 +177,7 @@ class TransactionReader {
     if (std::exchange(timestamp_, commit.timestamp) != commit.timestamp) {
       point_ = {timestamp_ - 1, schema_.sequence_number()};
     }
+    if (std::ranges::any_of(commit.partitions, IsUnlogged)) return OkStatus();
     std::optional<access::LoadId> load_id;
     TL_RETURN_IF_ERROR(VisitEntries(commit, [&](const EntryChange& entry) {
       if (entry.new_value && entry.key.starts_with(topology::kSchemaChangePrefix)) {
@@ -235,6 +241,7 @@ class TransactionReader {
     TL_RETURN_IF_ERROR(schema_.ApplyAttempt(attempt));
     if (schema_.catalog() == old_catalog) return OkStatus();
     IndexTables();
+    if (attempt.is_unlogged()) return OkStatus();
     for (const auto& [database, text, settings] :
          DescribeSchemaChange(*old_catalog, *schema_.catalog(), schema_.GetClusterVersion())) {
       TL_RETURN_IF_ERROR(EmitStatement(MakeQueryEvent(database, text, settings)));
@@ -296,7 +303,8 @@ class TransactionReader {
   // blocks in `block_range` have. So no reader holds a load that it does not know to be committed.
   Status EmitEarlierRows(uint32_t first_id, const KeyRange& block_range, TableSet& tables,
                          bool includes_commits) {
-    TL_ASSIGN_OR_RETURN(const Timestamp start_timestamp, schema_.FindAllocationTimestamp(first_id));
+    TL_ASSIGN_OR_RETURN(const topology::SchemaChange allocation, schema_.FindAllocation(first_id));
+    if (allocation.is_unlogged()) return OkStatus();
     // A block is stored again if the outcome of its transaction was unknown.
     absl::flat_hash_set<std::pair<PartitionId, std::string>> seen_blocks;
     const auto add_entry = [&](const EntryChange& entry) {
@@ -313,7 +321,7 @@ class TransactionReader {
       return rows.status();
     };
     TL_RETURN_IF_ERROR(ReadCommits(
-        context_, stream_, start_timestamp, timestamp_,
+        context_, stream_, allocation.start_timestamp(), timestamp_,
         [&](const MergedChange& commit) {
           // Only insertions can share a transaction, because it changes each row at most once.
           if (includes_commits && TouchesTables(commit, tables)) {

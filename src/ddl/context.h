@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -81,6 +82,8 @@ struct SharedStatement {
   std::string source;
   // Fails if another session has completed the statement, whose jobs may have been deleted since.
   std::function<Status()> check_incomplete;
+  // Whether the source has copied the table of an ALTER TABLE, if its log shows that.
+  std::optional<bool> copies_table;
 };
 
 // The state of the client's session that a schema change depends on.
@@ -113,6 +116,7 @@ struct SessionContext {
   // rolled back, and then becomes the statement's result.
   std::function<Status()> check_interrupt;
   const SharedStatement* shared_statement = nullptr;
+  bool omits_binary_log = false;
   // The catalog entries that BACKUP ... WITH ACCOUNTS stores.
   std::map<std::string, std::string> account_entries;
 };

@@ -75,6 +75,15 @@ bool HasUnpublishedRows(const catalog::Table& table) {
           }));
 }
 
+// Each step of a job also stores the job.
+StatusOr<bool> IsStepOfUnloggedJob(const topology::CatalogChange& change) {
+  topology::CatalogState changed_entries;
+  *changed_entries.mutable_entries() = change.puts();
+  TL_ASSIGN_OR_RETURN(const JobMap jobs, DecodeJobs(changed_entries));
+  return std::ranges::any_of(jobs,
+                             [](const auto& entry) { return entry.second.omits_binary_log(); });
+}
+
 bool HasOpenRereadPeriod(const topology::BinaryLogState& log) {
   return !log.reread_periods().empty() && log.reread_periods().rbegin()->end_timestamp() == 0;
 }
@@ -159,6 +168,8 @@ Status LogSchemaChange(const Resources& resources, const catalog::Catalog& catal
   description.set_base_catalog_version(base.version());
   description.set_start_timestamp(resources.data_client->ReadClock());
   description.set_first_unused_id(catalog.next_id());
+  TL_ASSIGN_OR_RETURN(const bool is_unlogged, IsStepOfUnloggedJob(change));
+  description.set_is_unlogged(is_unlogged);
   TL_RETURN_IF_ERROR(StoreSchemaChange(
       resources, std::max(state.binary_log().parallel_stream_count(), 1U), description));
   *state.mutable_last_schema_change() = description.address();

@@ -285,6 +285,7 @@ class ChannelApplier {
     }
     session_.session().set_database(statement.database);
     shared_statement_.source = source_uuid;
+    shared_statement_.copies_table = statement.FindIfCopiesTable();
     // A source repeats its GTIDs after RESET BINARY LOGS AND GTIDS.
     shared_statement_.id = FormatBatch() + statement.FormatSettings() + text;
     TL_RETURN_IF_ERROR(CheckChannelPosition(thread_, channel_));

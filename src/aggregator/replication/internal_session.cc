@@ -6,6 +6,7 @@
 #include "aggregator/statements/dispatch.h"
 #include "aggregator/statements/planned_statement.h"
 #include "binlog/source/value_decoding.h"
+#include "ddl/definitions/zoned_checks.h"
 #include "sql/lexer.h"
 #include "sql/parser.h"
 
@@ -14,6 +15,14 @@ namespace {
 
 bool IsStoredColumn(const catalog::Column& column) {
   return !column.is_hidden && column.generated_kind == catalog::GeneratedKind::kStored;
+}
+
+// The source has computed its STORED columns, and passed its checks, with the writer's settings.
+bool DependsOnWriter(const catalog::Table& table) {
+  return std::ranges::any_of(table.columns, IsStoredColumn) ||
+         std::ranges::any_of(table.checks, [&](const catalog::CheckConstraint& check) {
+           return ddl::IsZonedCheck(check, table);
+         });
 }
 
 // Returns `statement` with a parameter marker for each document, which it adds to `documents`.
@@ -60,7 +69,7 @@ StatusOr<uint64_t> InternalSession::Execute(std::string_view statement) {
 const catalog::Catalog& InternalSession::MakeColumnsAssignable(TableId id) {
   const catalog::Catalog& catalog = *session_.metadata().catalog;
   const catalog::TablePointer table = catalog.FindTable(id);
-  if (table == nullptr || std::ranges::none_of(table->columns, IsStoredColumn)) return catalog;
+  if (table == nullptr || !DependsOnWriter(*table)) return catalog;
   if (!private_catalog_ || private_catalog_->version() != catalog.version()) {
     private_catalog_.emplace(catalog);
   }
@@ -70,6 +79,9 @@ const catalog::Catalog& InternalSession::MakeColumnsAssignable(TableId id) {
     column.generated_kind = catalog::GeneratedKind::kNone;
     column.default_expression.reset();
   }
+  for (catalog::CheckConstraint& check : copy->checks) {
+    if (ddl::IsZonedCheck(check, *table)) check.is_enforced = false;
+  }
   private_catalog_->ReplaceTable(copy);
   return *private_catalog_;
 }
@@ -77,7 +89,7 @@ const catalog::Catalog& InternalSession::MakeColumnsAssignable(TableId id) {
 StatusOr<uint64_t> InternalSession::ExecuteRowChange(const catalog::Table& table,
                                                      std::string_view statement) {
   if (statement.find(binlog::kDocumentIntroducer) == std::string_view::npos &&
-      std::ranges::none_of(table.columns, IsStoredColumn)) {
+      !DependsOnWriter(table)) {
     return Execute(statement);
   }
   Row documents;

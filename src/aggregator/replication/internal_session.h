@@ -28,7 +28,8 @@ class InternalSession {
 
  private:
   StatusOr<uint64_t> RunStatement(absl::FunctionRef<Status(ResultWriter&)> execute);
-  // Returns the statement's catalog, in which the table `id` has no STORED generated columns.
+  // Returns the statement's catalog, in which the table `id` has no STORED generated columns,
+  // and no checks that depend on the time zone.
   const catalog::Catalog& MakeColumnsAssignable(TableId id);
 
   Session session_;

@@ -212,7 +212,8 @@ ddl::SessionContext MakeSessionContext(Session& session, const AccountName& defi
               },
           .user_locks = session.user_locks().ListLocks(),
           .check_interrupt = [&session] { return session.CheckInterrupt(); },
-          .shared_statement = session.identity().shared_statement};
+          .shared_statement = session.identity().shared_statement,
+          .omits_binary_log = session.transaction().data().omits_binary_log()};
 }
 
 bool AddsDefinitions(const sql::DdlStatement& statement, const Session& session) {

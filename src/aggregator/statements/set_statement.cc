@@ -12,6 +12,7 @@
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/variable_hints.h"
 #include "base/errors.h"
+#include "topology/change_log_state.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -43,6 +44,7 @@ class VariableUpdate {
       }
       const SystemVariables& globals = session_->metadata().global_variables;
       TL_RETURN_IF_ERROR(AddSessionValue(scope, *variable, value.value_or(globals.Get(*variable))));
+      if (name == "sql_log_bin") return AddSessionLogging(variables_.Get(*variable).GetUint() != 0);
       if (variable->name != kIsolationName) return OkStatus();
       const bool is_default = !value && !globals.settings().has_assigned_isolation;
       is_next_isolation_default_ = is_default;
@@ -50,7 +52,7 @@ class VariableUpdate {
         variables_.ClearIsolationAssignment();
       return OkStatus();
     }
-    if (IsSessionOnly(name)) {
+    if (IsSessionOnly(name) || name == "sql_log_bin") {
       return MakeError(errors::kSessionVariable,
                        "Variable '{}' is a SESSION variable and can't be used with SET GLOBAL",
                        name);
@@ -77,7 +79,11 @@ class VariableUpdate {
       const std::string_view text = converted.GetString();
       TL_ASSIGN_OR_RETURN(imported_gtids_,
                           GtidSet::Parse(text.substr(text.starts_with('+') ? 1 : 0)));
-      return CheckDumpPosition(imported_gtids_, *session_);
+      TL_RETURN_IF_ERROR(CheckDumpPosition(imported_gtids_, *session_));
+      // MySQL omits the rows of a dump because its replicas then lack these GTIDs, and are refused.
+      // This log does not have them, so a replica must get the rows.
+      if (!session_->transaction().IsOpen()) omits_binary_log_ = false;
+      return OkStatus();
     }
     global_values_.emplace_back(variable->name, converted);
     if (name != "read_only" && name != "super_read_only") return OkStatus();
@@ -101,6 +107,7 @@ class VariableUpdate {
     TL_RETURN_IF_ERROR(StoreGlobalValues());
     if (enables_binary_log_) TL_RETURN_IF_ERROR(SetBinaryLogging(*enables_binary_log_, *session_));
     if (enables_autocommit_ && transaction.IsOpen()) TL_RETURN_IF_ERROR(transaction.Commit());
+    if (omits_binary_log_) transaction.data().set_omits_binary_log(*omits_binary_log_);
     session_->variables() = std::move(variables_);
     for (const VariableDefinition* variable : assigned_variables_) {
       if (variable->name == kIsolationName && !next_isolation_) transaction.ResetNextIsolation();
@@ -180,6 +187,28 @@ class VariableUpdate {
     return OkStatus();
   }
 
+  // Without a binary log, an assignment that MySQL would refuse only has no effect.
+  Status AddSessionLogging(bool is_logged) {
+    constexpr ErrorCode kLoggingChangeInTransaction{1694, "HY000"};
+    SqlThread& thread = session_->thread();
+    TransactionControl& transaction = session_->transaction();
+    if (is_logged != transaction.data().omits_binary_log() ||
+        thread.GetClusterVersion() < cluster_version::kSafetyFixes) {
+      omits_binary_log_.reset();
+      return OkStatus();
+    }
+    Status status = is_logged ? OkStatus() : session_->ConfirmAccount();
+    if (!is_logged) status.Update(CheckPrivileges(session_->account(), privilege::kSuper));
+    const bool has_log =
+        topology::ReadChangeLogState(thread.control().GetMap()->state().catalog()).has_binary_log();
+    if (transaction.IsOpen() && (has_log || !is_logged)) {
+      status.Update(MakeError(kLoggingChangeInTransaction,
+                              "Cannot modify @@session.sql_log_bin inside a transaction"));
+    }
+    if (status.ok()) omits_binary_log_ = !is_logged;
+    return has_log ? status : OkStatus();
+  }
+
   Status AddClusterSetting(const VariableDefinition& variable, Value value) {
     TL_RETURN_IF_ERROR(ConvertVariableValue(variable, &value));
     if (variable.name == "log_archive") {
@@ -209,6 +238,7 @@ class VariableUpdate {
   bool stops_writes_ = false;
   GtidSet imported_gtids_;
   std::optional<bool> enables_binary_log_;
+  std::optional<bool> omits_binary_log_;
   std::vector<std::pair<std::string_view, Value>> global_values_;
   topology::MapChange cluster_change_;
   std::optional<std::string> archive_location_;

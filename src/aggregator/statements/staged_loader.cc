@@ -95,7 +95,8 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughStaging(
   const ddl::SessionContext context{
       .admit_changed_tables = [&session](auto) { return session.CheckServerIsWritable(); },
       .user_locks = session.user_locks().ListLocks(),
-      .check_interrupt = [&session] { return session.CheckInterrupt(); }};
+      .check_interrupt = [&session] { return session.CheckInterrupt(); },
+      .omits_binary_log = session.transaction().data().omits_binary_log()};
   TL_RETURN_IF_ERROR(
       session.thread().schema_service().LoadEmptyTable(table, load_rows, context).status());
   return total;

@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "binlog/event.h"
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/mysql_table_copy.h"
 #include "sql/formatter.h"
 
 namespace twinleaf::binlog {
@@ -53,6 +54,8 @@ bool HasUtcOffset(std::string_view text) {
   const std::string_view suffix = text.substr(text.size() - kOffsetSize);
   return (suffix[0] == '+' || suffix[0] == '-') && suffix[3] == ':';
 }
+
+bool CanHaveUtcOffset(const DataType& type) { return type.IsString() || type.id == TypeId::kJson; }
 
 // A column that a statement creates, adds or changes.
 struct DefinedColumn {
@@ -105,6 +108,11 @@ class EffectChecker {
   Status CheckComputedValues() const {
     if (!target_.has_source_time_zone && std::ranges::any_of(new_defaults_, HasZonedDefault)) {
       return MakeTimeZoneError();
+    }
+    if (!target_.has_source_time_zone && table_ != nullptr &&
+        statement_.FindIfCopiesTable().value_or(!AddsOnlyPlainColumns()) &&
+        !ddl::ListZonedStoredColumns(*table_).empty()) {
+      TL_RETURN_IF_ERROR(RefuseIfRowExists("TRUE", MakeTimeZoneError()));
     }
     for (const DefinedColumn& column : columns_) {
       if (!target_.has_source_time_zone && HasZonedDefault(column)) return MakeTimeZoneError();
@@ -163,6 +171,17 @@ class EffectChecker {
         new_defaults_.push_back({&action.column, old_column, action.column.default_value.get()});
       }
     }
+  }
+
+  // The source uses its time zone for the default of such a column without copying the table.
+  bool AddsOnlyPlainColumns() const {
+    const auto is_plain_addition = [](const DefinedColumn& column) {
+      return column.old_column == nullptr && !column.definition->is_default_parenthesized;
+    };
+    return !columns_.empty() && expressions_.empty() &&
+           std::ranges::all_of(columns_, is_plain_addition) && !HasToken([&](size_t i) {
+             return IsOneOf(tokens_[i], {"convert", "foreign", "primary"});
+           });
   }
 
   std::string_view GetToken(size_t index) const {
@@ -327,7 +346,9 @@ class EffectChecker {
     if (column.definition->generation != nullptr)
       return MayUseTimeZone(*column.definition->generation) || kind == TypeKind::kTimestamp;
     if (column.old_column != nullptr) {
-      return (column.old_column->type.id == TypeId::kTimestamp) != (kind == TypeKind::kTimestamp);
+      const DataType& old_type = column.old_column->type;
+      return (old_type.id == TypeId::kTimestamp) != (kind == TypeKind::kTimestamp) ||
+             (CanHaveUtcOffset(old_type) && (HasDate(kind) || HasTime(kind)));
     }
     const sql::Expression* value = column.default_value;
     if (value == nullptr || value->kind == sql::Expression::Kind::kLiteral) return false;
@@ -344,7 +365,8 @@ class EffectChecker {
           return column.definition->type.kind == TypeKind::kTimestamp;
       }
       const std::optional<uint32_t> position = table_->FindColumn(node.name);
-      return !position || table_->columns[*position].type.id == TypeId::kTimestamp;
+      return !position || table_->columns[*position].type.id == TypeId::kTimestamp ||
+             CanHaveUtcOffset(table_->columns[*position].type);
     }
     if (node.kind == Kind::kOperator && node.op == sql::Operator::kIsNull &&
         node.arguments[0]->kind == Kind::kColumn) {

@@ -302,9 +302,11 @@ StatusOr<std::string> DecodeText(const SourceStatement& statement) {
           ? sql::DecodeLatin1Statement(statement.text, GetDialect(statement.sql_mode_flags))
           : statement.text;
   // MySQL converts literals to the connection's character set, which can lose characters. It takes
-  // the bytes of a binary client as they are.
+  // the bytes of a binary client, and those after an introducer, as they are.
+  const std::vector<std::string> tokens =
+      ListLowerCaseTokens(text, GetDialect(statement.sql_mode_flags));
   if (connection != client &&
-      (!CanEncodeText(text, connection) ||
+      (!CanEncodeText(text, connection) || std::ranges::count(tokens, "_latin1") != 0 ||
        (client == CharacterSet::kBinary && connection == CharacterSet::kLatin1))) {
     return MakeUnsupportedError(
         fmt::format("converting text to the character_set_connection of collation {}",
@@ -345,6 +347,7 @@ void SourceStatement::ReadSettings(std::string_view status_variables) {
         break;
       case StatusVariable::kTimeZone:
         time_zone = read_text();
+        uses_time_zone = true;
         uses_system_time_zone = time_zone == "SYSTEM";
         break;
       case StatusVariable::kMicroseconds:
@@ -463,6 +466,18 @@ Status SourceStatement::CheckKeepsRows() const {
     }
   }
   return OkStatus();
+}
+
+std::optional<bool> SourceStatement::FindIfCopiesTable() const {
+  if (!uses_time_zone) return false;
+  const std::vector<std::string> tokens = ListLowerCaseTokens(text, GetDialect(sql_mode_flags));
+  for (size_t i = 0; i + 1 < tokens.size(); ++i) {
+    if (tokens[i] != "algorithm") continue;
+    const std::string& value = GetOptionValue(tokens, i);
+    if (value == "copy" || value == "inplace" || value == "instant") return value == "copy";
+  }
+  // The other engines copy a table for most changes.
+  return is_nonatomic ? std::optional(true) : std::nullopt;
 }
 
 std::optional<OrderDifference> SourceStatement::FindOrderDifference(

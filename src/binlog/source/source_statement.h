@@ -53,6 +53,9 @@ struct SourceStatement {
   // Fails with error 1235 unless the statement is a schema change that can be omitted, because it
   // leaves the rows of the remaining tables in place.
   Status CheckKeepsRows() const;
+  // Returns whether an ALTER TABLE has computed the STORED columns that depend on the time zone
+  // again, or nothing if only its definitions can tell.
+  std::optional<bool> FindIfCopiesTable() const;
   // Compares a table that the statement defines or alters with that of `catalog`.
   std::optional<OrderDifference> FindOrderDifference(const catalog::Catalog& catalog) const;
 
@@ -67,6 +70,7 @@ struct SourceStatement {
   bool checks_foreign_keys = true;
   uint64_t sql_mode_flags = 0;
   std::string time_zone = "SYSTEM";
+  bool uses_time_zone = false;  // MySQL logs it only then.
   // The session has used the source's zone SYSTEM, which FormatSettings() takes as UTC.
   bool uses_system_time_zone = false;
   uint16_t time_name_locale = 0;  // Zero is en_US.

@@ -11,6 +11,7 @@
 #include "ddl/definitions/generated_columns.h"
 #include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/materialized_views.h"
+#include "ddl/definitions/mysql_table_copy.h"
 #include "ddl/definitions/publication.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
@@ -146,6 +147,7 @@ class Alteration {
     TL_RETURN_IF_ERROR(ChangeShardKey());
     ReleaseLookupIndexes(old_, table_);
     TL_RETURN_IF_ERROR(AddNewConstraints());
+    RecomputeZonedColumns();
     TL_RETURN_IF_ERROR(PlanColumnData());
     if (!HasGeneratedColumn(old_))
       MarkGeneratedValuesCurrent(builder_.session().active_version, table_);
@@ -603,6 +605,38 @@ class Alteration {
                      column.name);
   }
 
+  bool IsCopiedByMysql() const {
+    const SessionContext& session = builder_.session();
+    if (session.shared_statement != nullptr && session.shared_statement->copies_table)
+      return *session.shared_statement->copies_table;
+    const auto changes_character_set = [this](const Column& column) {
+      const std::optional<uint32_t> position = old_.FindColumnById(column.id);
+      return position && GetCollationInfo(column.type.collation).character_set !=
+                             GetCollationInfo(old_.columns[*position].type.collation).character_set;
+    };
+    return (statement_.converts_text &&
+            std::ranges::any_of(table_.columns, changes_character_set)) ||
+           (session.foreign_key_checks && !statement_.added.foreign_keys.empty()) ||
+           std::ranges::any_of(statement_.added.checks, &sql::CheckDefinition::is_enforced) ||
+           ((statement_.converts_text || !statement_.actions.empty()) &&
+            NeedsTableCopy(old_, table_));
+  }
+
+  // A key keeps its values. If they would change, the statement fails only if another server runs
+  // it too.
+  void RecomputeZonedColumns() {
+    const SessionContext& session = builder_.session();
+    if (session.active_version < cluster_version::kSafetyFixes || old_.is_temporary) return;
+    const std::vector<uint32_t> positions = ListZonedStoredColumns(old_);
+    if (positions.empty() || !IsCopiedByMysql()) return;
+    const bool is_replicated = session.shared_statement != nullptr ||
+                               (builder_.snapshot().has_binary_log && !session.omits_binary_log);
+    for (const uint32_t position : positions) {
+      if (is_replicated || !IdentifiesRows(old_, position, old_graph_))
+        recomputed_ids_.insert(old_.columns[position].id);
+    }
+  }
+
   // A generated column keeps its values unless its definition or an input changes. Its inputs must
   // have been planned.
   Status PlanGeneratedColumn(uint32_t position, const DependencyGraph& graph) {
@@ -625,7 +659,7 @@ class Alteration {
           std::ranges::all_of(graph.GetColumns({ElementKind::kColumn, position}), is_kept) &&
           CanChangeInPlace(old_column.name, old_column.type, column.type, transition_.conditions)) {
         if (!has_same_values) {
-          transition_.conditions.push_back({fmt::format("value of {} ", old_column.name),
+          transition_.conditions.push_back({MakeValueConditionName(old_column),
                                             FormatGenerationCondition(old_column.name, column),
                                             refusal});
         }

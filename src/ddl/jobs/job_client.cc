@@ -186,6 +186,7 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
       TL_RETURN_IF_ERROR(session_.admit_changed_tables(ListChangedTables(job, *snapshot->catalog)));
     }
     job.set_token(token);
+    job.set_omits_binary_log(session_.omits_binary_log);
     if (const SharedStatement* shared = session_.shared_statement) {
       job.set_shared_source_hash(XXH3_64bits(shared->source.data(), shared->source.size()));
       job.set_shared_statement_hash(XXH3_64bits(shared->id.data(), shared->id.size()));

@@ -162,7 +162,17 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     if (state_.IsClosed(target.partition))
       return state_.NoteFailure(state_.CheckIsOpen(target.partition));
   }
-  const Invocation invocation{*program, shared_arguments, targets};
+  // The tables of a program become part of the prepared state and the commit record of its
+  // branches.
+  std::optional<access::Program> unlogged_program;
+  if (omits_binary_log() && program->kind == access::Program::Kind::kWrite &&
+      !program->tables.empty()) [[unlikely]] {
+    std::vector<access::TableVersion> tables = program->tables;
+    tables.push_back({access::kUnloggedCommitId});
+    unlogged_program.emplace(program->kind, std::move(tables), program->code, program->effect);
+  }
+  const Invocation invocation{unlogged_program ? *unlogged_program : *program, shared_arguments,
+                              targets};
   if (!std::exchange(is_admitted_, true))
     TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
   if (state_.transaction != nullptr)

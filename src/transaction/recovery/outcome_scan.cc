@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "access/data_session.h"
 #include "storage/write_batch.h"
 #include "transaction/participant/escrow/increments.h"
 
@@ -139,6 +140,7 @@ void OutcomeScan::AddCommit(const Record& commit, PartitionEntry& results) {
   AddIncrements(commit, request_, field_codec_, outcome);
   if (outcome.writes().empty() && !request_.key_prefixes().empty()) return;
   for (const auto& table : commit.tables) {
+    if (table.table_id == access::kUnloggedCommitId) continue;
     outcome.add_table_ids(table.table_id);
     outcome.add_table_versions(table.version);
   }

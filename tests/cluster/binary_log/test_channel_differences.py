@@ -15,6 +15,12 @@ from tests.cluster.binary_log.replica import (
     wait_for_replica,
 )
 from tests.cluster.binary_log.test_migration import ignore_schema_changes
+from tests.cluster.binary_log.test_mysql_replica import (
+    OFFSET_TEXT_CHANGES,
+    OFFSET_TEXT_STATEMENTS,
+    ZONED_TABLE_CHANGES,
+    ZONED_TABLE_STATEMENTS,
+)
 from tests.cluster.harness import query, wait_until
 from tests.conftest import FIRST_PORT
 from tests.known_bugs import assert_known_bug_fixed, known_bug
@@ -40,6 +46,7 @@ def run_statements(connection, *statements):
         ("sql_mode = ALLOW_INVALID_DATES", "MODIFY note DATE", "ALLOW_INVALID_DATES"),
         ("NAMES cp1251", "ADD city CHAR(9) DEFAULT 'Zürich'", "character_set_client"),
         ("character_set_connection = latin1", "ADD city CHAR(9) DEFAULT 'Łódź'", "_connection"),
+        ("character_set_connection = latin1", "ADD city CHAR(9) DEFAULT _latin1'é'", "_connection"),
         ("character_set_connection = utf8mb3", "ADD icon CHAR(9) DEFAULT '🌳'", "_connection"),
         (
             "default_collation_for_utf8mb4 = utf8mb4_general_ci",
@@ -134,6 +141,34 @@ def test_system_time_zone_without_a_fixed_offset_stops_a_conversion(start_cluste
             assert "time_zone = SYSTEM" in wait_for_channel_error(connection, source)
             query(connection, "SET GLOBAL gtid_purged = %s", "+" + get_position(source)[2])
             query(connection, "START REPLICA")
+        query(source, "USE shop")
+        for change in OFFSET_TEXT_CHANGES:
+            run_statements(source, "DROP TABLE t", *OFFSET_TEXT_STATEMENTS)
+            run_with_setting(source, "time_zone = SYSTEM", f"ALTER TABLE shop.t {change}")
+            assert "time_zone = SYSTEM" in wait_for_channel_error(connection, source)
+            query(connection, "SET GLOBAL gtid_purged = %s", "+" + get_position(source)[2])
+            query(connection, "START REPLICA")
+
+
+@pytest.mark.parametrize(
+    "constraint",
+    [
+        "CHECK (HOUR(at) IN (23, 0))",
+        pytest.param(
+            "UNIQUE KEY ((DATE(at)))",
+            marks=known_bug("journal/bugs/open/channel-computes-virtual-values-in-utc.md"),
+        ),
+    ],
+)
+def test_row_that_meets_a_constraint_in_its_time_zone_is_applied(
+    source, connection, database, constraint
+):
+    query(source, f"CREATE TABLE t (at TIMESTAMP, {constraint})")
+    insertion = f"INSERT INTO {database}.t VALUES ('2020-01-01 23:00'), ('2020-01-02')"
+    run_with_setting(source, "time_zone = '+09:00'", insertion)
+    error = wait_for_channel_error(connection, source)
+    assert_known_bug_fixed(not error, error)
+    assert_equal_rows(source, connection, database)
 
 
 def test_documents_keep_the_types_of_their_scalars(source, connection):
@@ -238,15 +273,24 @@ def test_rows_are_changed_after_a_reduction_of_their_scale(source, connection, d
     assert_equal_rows(source, connection, database)
 
 
-@known_bug("journal/bugs/open/rebuild-recomputes-stored-columns.md")
-def test_stored_column_is_equal_after_a_rebuild_in_another_time_zone(source, connection, database):
-    query(source, "CREATE TABLE t (id INT, created TIMESTAMP, day DATE AS (DATE(created)) STORED)")
-    insertion = f"INSERT INTO {database}.t (created) VALUES ('2020-01-01')"
-    run_with_setting(source, "time_zone = '+09:00'", insertion)
-    run_with_setting(source, "time_zone = '+00:00'", f"ALTER TABLE {database}.t MODIFY id BIGINT")
-    has_stopped = wait_for_channel_error(connection, source)
-    expected, actual = (query(server, "SELECT day FROM t") for server in (source, connection))
-    assert_known_bug_fixed(has_stopped or actual == expected, f"{actual} instead of {expected}")
+def test_stored_column_is_equal_after_changes_in_other_time_zones(source, connection, database):
+    run_statements(source, *ZONED_TABLE_STATEMENTS)
+    for index, change in enumerate([*ZONED_TABLE_CHANGES, "ADD copied INT, ALGORITHM = COPY"]):
+        setting = f"time_zone = '+01:{index:02}'"
+        run_with_setting(source, setting, f"ALTER TABLE {database}.t {change}")
+        wait_for_replica(connection, source)
+        select = "SELECT local_time, local_minute FROM t"
+        assert query(connection, select) == query(source, select), change
+
+
+def test_rebuild_that_changes_a_stored_key_stops_the_channel(source, connection, database):
+    query(source, "CREATE TABLE t (n INT, at TIMESTAMP, day DATE AS (DATE(at)) STORED PRIMARY KEY)")
+    setting = "time_zone = '+09:00'"
+    run_with_setting(source, setting, f"INSERT INTO {database}.t (at) VALUES ('2020-01-01')")
+    run_with_setting(source, setting, f"ALTER TABLE {database}.t MODIFY n BIGINT")
+    assert not wait_for_channel_error(connection, source)
+    run_with_setting(source, "time_zone = '+00:00'", f"ALTER TABLE {database}.t MODIFY n INT")
+    assert "generated column in a primary" in wait_for_channel_error(connection, source)
 
 
 @pytest.mark.parametrize(

@@ -426,12 +426,7 @@ def test_replica_can_have_its_own_auto_increment_index(
 @pytest.mark.parametrize(
     ("time_zone", "statement"),
     [
-        pytest.param(
-            "+09:00",
-            "ALTER TABLE t MODIFY n BIGINT",
-            id="rebuild",
-            marks=known_bug("journal/bugs/open/rebuild-recomputes-stored-columns.md"),
-        ),
+        pytest.param("+09:00", "ALTER TABLE t MODIFY n BIGINT", id="rebuild"),
         pytest.param("Europe/Berlin", "UPDATE t SET ends = '2020-07-05'", id="two-offsets"),
         pytest.param(
             "Australia/Lord_Howe",
@@ -452,8 +447,94 @@ def test_replica_keeps_local_dates(connection, database, replica, time_zone, sta
     query(connection, statement)
     wait_for_replica(replica, connection)
     sql = f"SELECT local_start, local_end FROM {database}.t"
-    expected, actual = query(connection, sql), query(replica, sql)
-    assert_known_bug_fixed(actual == expected, f"the replica has {actual} instead of {expected}")
+    assert sorted(query(replica, sql), key=repr) == sorted(query(connection, sql), key=repr)
+
+
+ZONED_TABLE_STATEMENTS = [
+    "CREATE TABLE parent (id INT PRIMARY KEY)",
+    "CREATE TABLE t (id INT PRIMARY KEY, n INT, code VARCHAR(10), kind ENUM('a'), at TIMESTAMP,"
+    " local_time DATETIME AS (at) STORED, local_minute INT AS (MINUTE(local_time)) STORED)",
+    "INSERT INTO t (id, at) VALUES (1, '2020-01-05')",
+]
+OFFSET_TEXT_STATEMENTS = [
+    "CREATE TABLE t (words VARCHAR(30), body JSON)",
+    "INSERT INTO t VALUES ('2024-01-01T10:00:00+02:00', JSON_OBJECT('at', words))",
+]
+OFFSET_TEXT_CHANGES = [
+    "MODIFY words DATETIME",
+    "ADD at DATETIME AS (body->>'$.at') STORED",
+    "ADD at DATETIME DEFAULT (words)",
+]
+# MySQL copies the table for about every second one.
+ZONED_TABLE_CHANGES = [
+    "MODIFY n BIGINT",
+    "MODIFY code VARCHAR(20), MODIFY kind ENUM('a', 'b'), ADD a DATETIME DEFAULT NOW()",
+    "MODIFY code VARCHAR(100)",
+    "MODIFY code VARCHAR(100) COLLATE utf8mb4_bin FIRST, ADD KEY (n)",
+    "ADD b INT DEFAULT (id + 1)",
+    "ADD c TIMESTAMP NULL DEFAULT '2020-01-01', DROP b",
+    "ADD CHECK (n > 0)",
+    "ADD d INT AS (id + 1)",
+    "ADD e INT AS (id + 1) STORED",
+    "ADD parent_id INT",
+    "ADD FOREIGN KEY (parent_id) REFERENCES parent (id)",
+    "DROP PRIMARY KEY",
+    "ADD PRIMARY KEY (id)",
+    "CONVERT TO CHARACTER SET utf8mb4",
+    "CONVERT TO CHARACTER SET latin1",
+]
+
+
+def test_stored_column_is_equal_after_changes_in_other_time_zones(connection, database, replica):
+    for statement in ZONED_TABLE_STATEMENTS:
+        query(connection, statement)
+    for index, change in enumerate(ZONED_TABLE_CHANGES):
+        query(connection, f"SET time_zone = '+01:{index:02}'")
+        query(connection, f"ALTER TABLE t {change}")
+        wait_for_replica(replica, connection)
+        select = f"SELECT local_time, local_minute FROM {database}.t"
+        assert query(replica, select) == query(connection, select), change
+
+
+@pytest.mark.parametrize("change", OFFSET_TEXT_CHANGES)
+def test_text_with_an_offset_is_converted_in_the_time_zone_of_the_change(
+    connection, compare_replica, change
+):
+    for statement in ["SET time_zone = '+09:00'", *OFFSET_TEXT_STATEMENTS]:
+        query(connection, statement)
+    query(connection, f"ALTER TABLE t {change}")
+    compare_replica()
+
+
+@pytest.mark.parametrize("constraint", ["CHECK (DATE(at) = day)", "UNIQUE KEY ((DATE(at)))"])
+def test_added_constraint_has_the_time_zone_of_its_session(connection, compare_replica, constraint):
+    insertion = (
+        "INSERT INTO t VALUES ('2020-{0}-01 23:00', '2020-{0}-01'), ('2020-{0}-02', '2020-{0}-02')"
+    )
+    for statement in [
+        "SET time_zone = '+09:00'",
+        "CREATE TABLE t (at TIMESTAMP, day DATE)",
+        insertion.format(1),
+        f"ALTER TABLE t ADD {constraint}",
+        insertion.format(2),
+        "SET time_zone = DEFAULT",
+    ]:
+        query(connection, statement)
+    compare_replica()
+
+
+def test_rebuild_keeps_a_stored_key_or_is_refused(connection, compare_replica):
+    query(connection, "SET time_zone = '+09:00'")
+    query(
+        connection,
+        "CREATE TABLE t (n INT, at TIMESTAMP, day DATE AS (DATE(at)) STORED PRIMARY KEY)",
+    )
+    query(connection, "INSERT INTO t (at) VALUES ('2020-01-01')")
+    query(connection, "ALTER TABLE t MODIFY n BIGINT")
+    query(connection, "SET time_zone = DEFAULT")
+    with pytest.raises(pymysql.MySQLError, match="generated column in a primary"):
+        query(connection, "ALTER TABLE t MODIFY n INT")
+    compare_replica()
 
 
 PARENT = "CREATE TABLE parent (id INT PRIMARY KEY, title TEXT, body TEXT)"

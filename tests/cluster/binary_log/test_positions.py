@@ -8,7 +8,6 @@ import pytest
 
 from tests.cluster.binary_log.replica import get_position, list_gtid_numbers, read_log
 from tests.cluster.harness import query, wait_until
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 DECODED_ROWS = ("--verbose", "--base64-output=DECODE-ROWS")
 # Of Debezium, Maxwell and mysql-binlog-connector-java, with the last value of the first row.
@@ -74,17 +73,69 @@ def test_log_continues_a_snapshot_with_counters_in_order(cluster, connection, da
     assert [int(value) for value in values[1::2]] == list(range(snapshot_count + 1, 361))
 
 
-@known_bug("journal/bugs/open/sql-log-bin-has-no-effect.md")
-def test_log_omits_the_writes_of_a_session_without_sql_log_bin(cluster, connection):
-    query(connection, "CREATE TABLE t (name VARCHAR(9) PRIMARY KEY)")
+def test_log_omits_the_writes_of_a_session_without_sql_log_bin(cluster, connection, database):
+    rows = ", ".join(f"('omitted{index}', 0)" for index in range(20))
+    query(connection, "CREATE TABLE t (name VARCHAR(20) PRIMARY KEY, n INT)")
     position = get_position(connection)
-    query(connection, "SET sql_log_bin = 0")
-    query(connection, "INSERT INTO t VALUES ('omitted')")
-    query(connection, "SET sql_log_bin = 1")
-    query(connection, "INSERT INTO t VALUES ('logged')")
+    for statement in [
+        "SET sql_log_bin = 0",
+        "INSERT INTO t VALUES ('omitted', 0)",
+        f"INSERT INTO t VALUES {rows}",
+        "UPDATE t SET n = n + 1 WHERE name = 'omitted'",
+        "BEGIN",
+        "DELETE FROM t WHERE n = 0",
+        "COMMIT",
+        "CREATE TABLE omitted_copy AS SELECT * FROM t",
+        "ALTER TABLE omitted_copy ADD id INT AUTO_INCREMENT PRIMARY KEY",
+        f"BACKUP DATABASE {database} TO '{database}'",
+        f"RESTORE TABLE t AS omitted_backup FROM '{database}'",
+        "SET sql_log_bin = 1",
+    ]:
+        query(connection, statement)
+    assert get_position(connection)[2] == position[2]
+    query(connection, "INSERT INTO t VALUES ('logged', 0)")
     text = read_since(cluster, position, *DECODED_ROWS)
     assert "@1='logged'" in text
-    assert_known_bug_fixed("@1='omitted'" not in text, "the log has the row of sql_log_bin = 0")
+    assert "omitted" not in text.replace(database, "")
+
+
+@pytest.mark.parametrize("is_logged", [True, False])
+def test_sql_log_bin_applies_to_loads(cluster, connection, database, tmp_path, is_logged):
+    path = tmp_path / "rows.txt"
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, body TEXT)")
+    position = get_position(connection)
+    with cluster.connect(database=database, local_infile=True) as loader:
+        query(loader, "SET sql_log_bin = %s", is_logged)
+        for start in (0, 1000):
+            path.write_text("".join(f"{start + index}\t{'a' * 40_000}\n" for index in range(500)))
+            query(loader, "LOAD DATA LOCAL INFILE %s INTO TABLE t", str(path))
+    jobs = query(connection, "SHOW SCHEMA JOBS")
+    assert ("LOAD DATA", database) in [job[1:3] for job in jobs]
+    assert (get_position(connection)[2] != position[2]) == is_logged
+
+
+def test_log_has_the_rows_of_a_dump(cluster, connection):
+    query(connection, "CREATE TABLE t (name VARCHAR(9))")
+    position = get_position(connection)
+    query(connection, "SET sql_log_bin = 0")
+    query(connection, "SET GLOBAL gtid_purged = %s", "+" + position[2])
+    query(connection, "INSERT INTO t VALUES ('dumped')")
+    assert "@1='dumped'" in read_since(cluster, position, *DECODED_ROWS)
+
+
+def test_sql_log_bin_needs_super_and_no_transaction(cluster, connection):
+    query(connection, "CREATE USER application")
+    try:
+        with (
+            cluster.connect(user="application") as application,
+            pytest.raises(pymysql.MySQLError, match="1227"),
+        ):
+            query(application, "SET sql_log_bin = 0")
+    finally:
+        query(connection, "DROP USER application")
+    query(connection, "BEGIN")
+    with pytest.raises(pymysql.MySQLError, match="1694"):
+        query(connection, "SET sql_log_bin = 0")
 
 
 def test_aggregators_serve_the_same_files(cluster, connection, tmp_path):

@@ -1,0 +1,32 @@
+#ifndef TWINLEAF_DDL_DEFINITIONS_MYSQL_TABLE_COPY_H_
+#define TWINLEAF_DDL_DEFINITIONS_MYSQL_TABLE_COPY_H_
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "catalog/table.h"
+#include "expression/expression.h"
+
+// If an ALTER TABLE of MySQL 8.4 copies the rows, it computes all STORED columns again, in the time
+// zone of its session. Twinleaf does the same, so that a source and its replica keep equal rows.
+namespace twinleaf::ddl {
+
+// `value` is the bound expression of the generated `column`.
+bool DependsOnTimeZone(const catalog::Column& column, const expression::Expression& value);
+
+// Returns the positions of the visible STORED columns whose values depend on the time zone.
+std::vector<uint32_t> ListZonedStoredColumns(const catalog::Table& table);
+
+// Returns the name of the condition that a generated `column` of a key has its new values already.
+inline std::string MakeValueConditionName(const catalog::Column& column) {
+  return "value of " + column.name + " ";
+}
+
+// Returns whether the columns, the primary key or the indexes of `table` make MySQL copy the rows
+// of `old_table`. A changed column has the same id in both.
+bool NeedsTableCopy(const catalog::Table& old_table, const catalog::Table& table);
+
+}  // namespace twinleaf::ddl
+
+#endif  // TWINLEAF_DDL_DEFINITIONS_MYSQL_TABLE_COPY_H_
