@@ -123,6 +123,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [The binary log loads some large values whole (open)](bugs/open/binary-log-converts-whole-values.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
+- [A channel computes virtual values with its own settings (open)](bugs/open/channel-computes-virtual-values-in-utc.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
@@ -136,7 +137,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A replica's table is incomplete while its rows are numbered (open)](bugs/open/numbering-truncates-table-of-replica.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
-- [MySQL computes STORED columns again when it copies a table (open)](bugs/open/rebuild-recomputes-stored-columns.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
@@ -146,7 +146,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [Wrong generated values of release 0.4.0 stay in keys and in columns that depend on the time zone (open)](bugs/open/some-generated-values-stay-wrong.md)
-- [The binary log ignores sql_log_bin (open)](bugs/open/sql-log-bin-has-no-effect.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 
 ## Fixed bugs: archive
@@ -531,6 +530,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A newer dump made a channel skip the rows of tables that were empty](bugs/fixed/replication/newer-dump-skips-rows-of-empty-tables.md)
 - [A paused aggregator stopped a channel](bugs/fixed/replication/paused-aggregator-stops-channel.md)
 - [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
+- [STORED columns differed after MySQL had copied a table](bugs/fixed/replication/rebuild-recomputes-stored-columns.md)
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
 - [A MySQL replica computed generated columns in UTC](bugs/fixed/replication/replica-computes-generated-values-in-utc.md)
@@ -545,6 +545,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that was alone during an upgrade has no witness log](bugs/fixed/replication/solo-leaf-of-upgrade-has-no-witness-log.md)
 - [The process list showed SOURCE_PASSWORD](bugs/fixed/replication/source-password-in-process-list.md)
 - [A channel sent its password in clear text despite SOURCE_SSL = 1](bugs/fixed/replication/source-password-without-tls.md)
+- [The binary log ignored sql_log_bin](bugs/fixed/replication/sql-log-bin-has-no-effect.md)
+- [Texts with a UTC offset, and constraints, were evaluated in another time zone](bugs/fixed/replication/texts-and-constraints-lack-time-zone.md)
 - [A stale disk image served with a part of a job's batch](bugs/fixed/replication/unreported-job-batch-is-cut.md)
 - [A solo leaf chose a witness in its own failure domain](bugs/fixed/replication/witness-in-own-domain.md)
 - [Witnesses filled up with the records of pairs that were in sync again](bugs/fixed/replication/witness-keeps-obsolete-records.md)
