@@ -91,7 +91,16 @@ void AddExpirationHold(TableId id, size_t child_count, WallTime now, Step& step)
 ExpirationHolds::ExpirationHolds(const Resources& resources, CatalogStore& store)
     : resources_(resources), store_(store), fibers_(resources.environment.loop) {}
 
+void ExpirationHolds::DiscardStaleState() {
+  const uint64_t term = resources_.control_client->GetMap()->state().term();
+  if (std::exchange(term_, term) == term) return;
+  interruptions_.clear();
+  marker_times_.clear();
+  pass_times_.clear();
+}
+
 void ExpirationHolds::RecordPause(const catalog::Table& table) {
+  DiscardStaleState();
   const std::optional<WallTime> now = resources_.control_client->GetConfirmedWallTime();
   const std::optional<Hold> hold = FindHold(*resources_.control_client->GetMap(), table.id);
   if (!now) return;
@@ -122,6 +131,7 @@ void ExpirationHolds::RecordPause(const catalog::Table& table) {
 }
 
 void ExpirationHolds::RecordPass(TableId id, WallTime start_time) {
+  DiscardStaleState();
   if (!pending_changes_.contains(MakeKey(id)) &&
       !FindHold(*resources_.control_client->GetMap(), id)) {
     pass_times_[id] = start_time;
@@ -143,6 +153,7 @@ void ExpirationHolds::DeleteObsoleteHolds(const catalog::Catalog& catalog) {
 
 StatusOr<bool> ExpirationHolds::CheckHold(const catalog::TablePointer& table,
                                           const catalog::Catalog& catalog) {
+  DiscardStaleState();
   if (pending_changes_.contains(MakeKey(table->id))) return true;
   const std::optional<Hold> hold = FindHold(*resources_.control_client->GetMap(), table->id);
   if (!hold) return false;

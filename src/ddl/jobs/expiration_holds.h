@@ -50,6 +50,8 @@ class ExpirationHolds {
     Duration total_duration{};  // Of those before `last_pause_time`.
   };
 
+  // Forgets what this node saw in an earlier term, because another master has run since.
+  void DiscardStaleState();
   // Without a `value`, it deletes the entry `key`.
   void QueueChange(const std::string& key, std::optional<std::string> value);
   void SubmitChanges();
@@ -62,6 +64,7 @@ class ExpirationHolds {
   std::map<std::string, WallTime> marker_times_;  // By the key of the hold.
   std::set<std::string> reported_keys_;           // Of the unfinished holds that the log names.
   std::map<TableId, WallTime> pass_times_;        // The start of the last pass that met no hold.
+  uint64_t term_ = 0;
   io::FiberGroup fibers_;
 };
 

@@ -186,6 +186,19 @@ TEST_F(ExpirationHoldTest, ARestoredParentWaitsForAllItsChildren) {
   EXPECT_EQ(CountCartsAfter(12s), "2");
 }
 
+TEST_F(ExpirationHoldTest, AReturningMasterDoesNotTrustItsEarlierPass) {
+  Execute(kCreateCarts);
+  Execute(kCreateOrders);
+  ASSERT_EQ(&cluster_->GetMaster(), &cluster_->GetAggregator(0));
+  cluster_->RunFor(8s);
+  ASSERT_EQ(Connect(1)->Query("AGGREGATOR SET AS MASTER"), "OK");
+  cluster_->RunFor(20s);
+  LoadFile(1, {"INSERT INTO carts VALUES (1, NOW() - INTERVAL 1 DAY - INTERVAL 15 SECOND)"});
+  cluster_->RunFor(3s);
+  ASSERT_EQ(Connect(0)->Query("AGGREGATOR SET AS MASTER"), "OK");
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "1");
+}
+
 TEST_F(ExpirationHoldTest, ALoadKeepsParentsIfItsAggregatorCannotReachTheMaster) {
   Execute(kCreateCarts);
   Execute(kCreateOrders);

@@ -13,6 +13,9 @@ child has rows. Before each slice, the master also asks two leaves for a pause t
 
 A longer pause for all tables was rejected, because it would delay each application that creates its tables without foreign key checks.
 
+An independent model-run test of the core found that a former master, once elected again, used its old pass as the start of a later load, and
+so ignored the hold. A master now forgets its passes when the term changes.
+
 **Cost.** After a long load, or one without children, such a table can start to expire six hours late. A load adds a few catalog versions,
 and each slice one round trip. [A later fix](expiration-during-interrupted-load.md) detects interruptions.
 
