@@ -129,6 +129,10 @@ class ReplicatedLog {
   // Returns whether a copy may never catch up unless large writes slow down.
   virtual bool IsCatchUpTooSlow() const { return false; }
 
+  // Returns whether the row store of another leaf's copies has recently stalled. A replica cannot
+  // refuse records, so they fill its memory unless the primary's writes slow down.
+  virtual bool IsReplicaWriteStalled() const { return false; }
+
   // Reports that a read of the partition's rows gave errors::kCorruption. If another copy is in
   // sync, that copy takes over and this one is rebuilt from it.
   virtual void ReportCorruption(PartitionId partition) = 0;

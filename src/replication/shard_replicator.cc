@@ -78,7 +78,7 @@ ShardReplicator::ShardReplicator(const io::Environment& environment, rpc::Transp
                .witnesses = &witnesses_,
                .schedule_advance = [this] { ScheduleAdvance(); }},
       blocking_tasks_(environment),
-      peers_(environment, transport, control),
+      peers_(environment, transport, control, store),
       aggregators_(environment, transport, control, [this] { ScheduleAdvance(); }),
       witnesses_(
           environment, transport, control,

@@ -45,6 +45,7 @@ class ShardReplicator final : public ReplicatedLog {
   std::shared_ptr<storage::CommittedLogReader> CreateReader(std::span<const PartitionId> partitions,
                                                             WallTime start_time) override;
   bool IsCatchUpTooSlow() const override { return context_.catch_up_monitor.IsTooSlow(); }
+  bool IsReplicaWriteStalled() const override { return peers_.IsAnyWriteStalled(); }
   void ReportCorruption(PartitionId partition) override;
 
  private:

@@ -1,18 +1,35 @@
-# Nine fault scenarios failed on 240 nodes (open)
+# Nine fault scenarios failed on 240 nodes (partly open)
 
 **Found by** the fault checker, in one run of release 0.4.0 on 40 aggregators and 200 leaves that shared one machine and one
-disk.
+disk. No write was lost, and no answer was wrong.
 
-**Symptom.** No write was lost, and no answer was wrong. These scenarios have not run at that size since the [history of
-snapshots was limited](../fixed/limits/snapshot-history-memory.md):
+**Results.** Each scenario ran again at that size while the fixes below were made. Other work took the machine's 32 cores to a load
+average of 60 to 280, and stalled its disk for 3 to 4 s several times. So gaps and outages say little, and need a run on an idle machine.
 
-- `heavy-batch-lookups`, `heavy-sorts` and `heavy-large-transactions` took two leaves to between 115% and 240% of their memory
-  limit. The first two also caused errors 1041 and an outage of 35 to 37 s.
-- `disk-no-compaction-space` and `stall-with-stale-routing` got error 1197 or 1041 for an ordinary statement.
-- `leaf-large-refill`, `bulk-load-no-master` and `leaf-old-disk-forced` caused error 1213 on other partitions.
-- `everything-kill-old-disk` had an outage of 11.6 s in one of two runs, against a limit of 10 s.
+| Scenario | Release 0.4.0 | The last later run |
+|---|---|---|
+| `heavy-batch-lookups` | With the next one, up to 240% of the memory limit, errors 1041 and an outage of 35 to 37 s | Passes, at 88% |
+| `heavy-sorts` | The same | 94% and no error, but **a gap of 0.66 s** against 0.25 s |
+| `heavy-large-transactions` | 115% of the limit | 74% and no error, but **a gap of 1.97 s** |
+| `disk-no-compaction-space`, `stall-with-stale-routing` | Error 1197 or 1041 for an ordinary statement | Both pass |
+| `leaf-large-refill`, `bulk-load-no-master` | Errors 1213 on other partitions | Both pass |
+| `leaf-old-disk-forced` | The same | No such error, but **an outage of 16 s** during the repair of tables |
+| `everything-kill-old-disk` | An outage of 11.6 s in one of two runs | Passes, with 1.3 s |
 
-**Cause,** from reading the code. The unlimited history probably caused the failures of memory. The errors on other partitions
-resemble those of [loads beside small writes](../fixed/limits/load-refuses-small-writes.md). The others have no diagnosis.
+**Causes.** The checker's clients rewrite 32 rows of one pair over a thousand times per second, and each write lengthens its
+row. In a long scenario, they are the heaviest writers. That probably filled the [history of
+snapshots](../fixed/limits/snapshot-history-memory.md), which now has a limit. It also stalls the row stores of that pair, where a memtable has 2 MiB:
 
-**Test.** No test shows this bug yet.
+- [Writes were refused instead of delayed](../fixed/limits/load-refuses-small-writes.md). The delays can now count as gaps.
+- [Ingestions kept flushes waiting](../fixed/storage/ingestions-starve-flushes.md).
+- [A primary overran a slower replica](../fixed/limits/writes-overrun-slow-replica.md).
+
+The errors of `leaf-old-disk-forced` have the message of a [commit that loses its pair and its
+aggregator](../fixed/recovery/forced-scenario-meets-locked-rows.md), which the scenario now declares.
+
+**The outage of `everything-kill-old-disk` has no diagnosis,** and the logs of that run are gone. At this size, the scenario monitors a key of
+the failed pair in only about a quarter of its runs. With such keys added, release 0.4.0 had outages of 0.9 to 1.1 s in six runs on 240 nodes, and
+of 0.9 to 1.4 s in 11 of 12 runs on 32 nodes. The twelfth had 4.4 s, while nearly all leaves dropped their replicas at once, as after a stall of the shared disk. Over 1,200 simulated runs
+on 7 to 72 nodes let the partner return 7 to 12 s after the others, around the master's start timeout. None had an outage of over 0.7 s.
+
+**Test.** `test_heavy_client_disturbs_no_others` expects such gaps on 12 nodes. No test shows the outages.

@@ -36,6 +36,8 @@ struct PartitionMessage {
     kIngested,   // That has ended.
     kSnapshotCredit,  // One kSnapshotRows or kSnapshotMetadata has been stored.
     kClose,           // Ends the session and its lease. Session 0 only asks for a probe.
+    // Of no session, and from cluster_version::kSafetyFixes on. The sender's row store is stalled.
+    kWriteStall,
     kCount
   };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "replication/timing.h"
 
 namespace twinleaf::replication {
@@ -14,14 +15,25 @@ using Urgency = storage::LogWriter::Urgency;
 
 // A larger message would delay the replica's first sync, and could exceed the transport's limit.
 constexpr size_t kMaxBatchedSize = size_t{1} << 20;
+// A peer whose compactions have stopped must not delay this shard's writes for good.
+constexpr Duration kMaxWriteStallDuration = std::chrono::seconds(3);
 
 }  // namespace
 
 Peer::Peer(const io::Environment& environment, rpc::Transport* transport,
-           topology::ControlClient* control, rpc::Endpoint endpoint)
-    : environment_(environment), transport_(transport), control_(control), endpoint_(endpoint) {}
+           topology::ControlClient* control, const storage::RowStore* store, rpc::Endpoint endpoint)
+    : environment_(environment),
+      transport_(transport),
+      control_(control),
+      store_(store),
+      endpoint_(endpoint) {}
 
 bool Peer::IsUnresponsive() const { return silent_tick_count_ >= kUnresponsiveTickCount; }
+
+bool Peer::IsWriteStalled() const {
+  return write_stall_start_time_ && !IsUnresponsive() &&
+         environment_.clock->GetMonotonicTime() - *write_stall_start_time_ < kMaxWriteStallDuration;
+}
 
 void Peer::Send(const PartitionMessage& section) {
   Queue(section, Urgency::kImmediate);
@@ -55,6 +67,10 @@ void Peer::Flush() {
     writer.WriteFixed(boot_id_);
     writer.WriteFixed(received_send_time_);
     writer.WriteRaw(output_);
+    if (store_->IsWriteStalled() &&
+        transport_->GetClusterVersion() >= cluster_version::kSafetyFixes) {
+      WritePartitionMessage({PartitionMessage::Kind::kWriteStall}, writer);
+    }
   });
   output_.clear();
   has_immediate_output_ = false;
@@ -72,9 +88,14 @@ void Peer::HandleMessage(const rpc::Message& message, PartitionMessageHandler ha
   received_send_time_ = send_time;
   grant_expiry_ = now + kGrantDuration;
   silent_tick_count_ = 0;
+  const std::optional<MonotonicTime> stall_start_time = std::exchange(write_stall_start_time_, {});
   while (!reader.empty()) {
     const PartitionMessage section = ReadPartitionMessage(reader);
-    if (reader.ok()) handler(section);
+    if (section.kind == PartitionMessage::Kind::kWriteStall) {
+      write_stall_start_time_ = stall_start_time.value_or(now);
+    } else if (reader.ok()) {
+      handler(section);
+    }
   }
   if (!reader.ok()) [[unlikely]] {
     spdlog::error("node {:016x} sent a malformed replication message", endpoint_.node_id);
@@ -112,7 +133,7 @@ void Peer::HandleTick() {
 std::shared_ptr<Peer> PeerTable::GetOrCreate(rpc::Endpoint endpoint) {
   std::shared_ptr<Peer> peer = Find(endpoint);
   if (peer == nullptr) {
-    peer = std::make_shared<Peer>(environment_, transport_, control_, endpoint);
+    peer = std::make_shared<Peer>(environment_, transport_, control_, store_, endpoint);
     peers_[endpoint] = peer;
   }
   return peer;
@@ -132,6 +153,13 @@ void PeerTable::SendQueuedMessages() {
 void PeerTable::HandleTick() {
   std::erase_if(peers_, [](const auto& entry) { return entry.second.expired(); });
   for (const auto& [endpoint, peer] : peers_) peer.lock()->HandleTick();
+}
+
+bool PeerTable::IsAnyWriteStalled() const {
+  return std::ranges::any_of(peers_, [](const auto& entry) {
+    const std::shared_ptr<Peer> peer = entry.second.lock();
+    return peer != nullptr && peer->IsWriteStalled();
+  });
 }
 
 }  // namespace twinleaf::replication

@@ -5,12 +5,14 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "io/environment.h"
 #include "replication/pair/partition_message.h"
 #include "rpc/transport.h"
 #include "storage/log/log_writer.h"
+#include "storage/row_store.h"
 #include "topology/control_client.h"
 
 namespace twinleaf::replication {
@@ -27,7 +29,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   using PartitionMessageHandler = absl::FunctionRef<void(const PartitionMessage&)>;
 
   Peer(const io::Environment& environment, rpc::Transport* transport,
-       topology::ControlClient* control, rpc::Endpoint endpoint);
+       topology::ControlClient* control, const storage::RowStore* store, rpc::Endpoint endpoint);
 
   rpc::Endpoint endpoint() const { return endpoint_; }
   // The boot that sent the latest message.
@@ -39,6 +41,10 @@ class Peer : public std::enable_shared_from_this<Peer> {
   MonotonicTime grant_expiry() const { return grant_expiry_; }
 
   bool IsUnresponsive() const;
+
+  // Returns whether the peer's row store is stalled, unless that has lasted so long that fewer
+  // writes would not end it.
+  bool IsWriteStalled() const;
 
   void Send(const PartitionMessage& section);
 
@@ -61,6 +67,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   const io::Environment environment_;
   rpc::Transport* transport_;
   topology::ControlClient* control_;
+  const storage::RowStore* store_;
   const rpc::Endpoint endpoint_;
 
   BootId boot_id_ = 0;
@@ -68,6 +75,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   MonotonicTime lease_expiry_ = MonotonicTime::min();
   MonotonicTime grant_expiry_ = MonotonicTime::min();
   int silent_tick_count_ = 0;
+  std::optional<MonotonicTime> write_stall_start_time_;
 
   std::string output_;
   bool has_immediate_output_ = false;
@@ -78,8 +86,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
 class PeerTable {
  public:
   PeerTable(const io::Environment& environment, rpc::Transport* transport,
-            topology::ControlClient* control)
-      : environment_(environment), transport_(transport), control_(control) {}
+            topology::ControlClient* control, const storage::RowStore* store)
+      : environment_(environment), transport_(transport), control_(control), store_(store) {}
 
   std::shared_ptr<Peer> GetOrCreate(rpc::Endpoint endpoint);
 
@@ -89,10 +97,13 @@ class PeerTable {
   void SendQueuedMessages();
   void HandleTick();
 
+  bool IsAnyWriteStalled() const;
+
  private:
   const io::Environment environment_;
   rpc::Transport* transport_;
   topology::ControlClient* control_;
+  const storage::RowStore* store_;
   std::map<rpc::Endpoint, std::weak_ptr<Peer>> peers_;
 };
 

@@ -125,9 +125,9 @@ Status WriteExecutor::CheckTarget(TransactionId id, const WriteCall& call,
   const size_t max_fiber_count = shard_->options.max_fiber_count * (branch == nullptr ? 4 : 5) / 8;
   if (fibers_.size() >= max_fiber_count ||
       (branch == nullptr &&
-       !partition->pipeline().AdmitWriter(shard_->store->IsWriteStalled(),
+       !partition->pipeline().AdmitWriter(IsAnyStoreStalled(*shard_),
                                           shard_->options.stalled_write_reserve) &&
-       partition->pipeline().is_write_stall_long())) {
+       partition->pipeline().is_write_stall_long() && shard_->store->IsWriteStalled())) {
     shard_->refusals.AddRefusals(shard_->store->IsWriteStalled() ? RefusalCause::kWriteStall
                                                                  : RefusalCause::kWaitingWrites);
     return MakeWriteOverloadError(partition_id);

@@ -18,6 +18,10 @@ Status MakeWriteOverloadError(PartitionId partition_id) {
                    partition_id);
 }
 
+bool IsAnyStoreStalled(const ShardState& shard) {
+  return shard.store->IsWriteStalled() || shard.log->IsReplicaWriteStalled();
+}
+
 Status StoreBackpressure::WaitForStore() const {
   if (!MustWait()) [[likely]] {
     return OkStatus();
@@ -33,7 +37,7 @@ Status StoreBackpressure::WaitForStore() const {
       if (!shard_.store->IsWriteStalled()) break;
       partition.pipeline().MarkWriteStallLong();
     }
-    if (partition.pipeline().is_write_stall_long()) {
+    if (partition.pipeline().is_write_stall_long() && shard_.store->IsWriteStalled()) {
       shard_.refusals.AddRefusals(RefusalCause::kWriteStall);
       return MakeWriteOverloadError(partition.id());
     }
@@ -43,7 +47,7 @@ Status StoreBackpressure::WaitForStore() const {
 }
 
 bool StoreBackpressure::MustWait() const {
-  const bool is_stalled = shard_.store->IsWriteStalled();
+  const bool is_stalled = IsAnyStoreStalled(shard_);
   const bool has_reserve =
       branch_.partition->pipeline().AdmitWriter(is_stalled, shard_.options.stalled_write_reserve);
   if (!has_reserve && old_size_ == 0) return true;

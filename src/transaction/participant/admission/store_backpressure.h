@@ -9,7 +9,10 @@ namespace twinleaf::transaction {
 
 Status MakeWriteOverloadError(PartitionId partition_id);
 
-// Delays writes while the row store is behind with its flushes or compactions, the largest first.
+// Returns whether the shard's row store is stalled, or that of a replica.
+bool IsAnyStoreStalled(const ShardState& shard);
+
+// Delays writes while a row store is behind with its flushes or compactions, the largest first.
 // Create it before the call's program runs.
 class StoreBackpressure {
  public:

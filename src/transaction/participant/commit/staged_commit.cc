@@ -268,8 +268,11 @@ bool StagedCommitter::AppendPart(Branch& branch, const Record& part) {
   io::FiberEvent turn;
   appenders_.push_back(&turn);
   if (appenders_.size() > 1) turn.Wait();
-  // A longer backlog would make the leaf refuse all writes.
-  while (shard_.store->IsWriteBacklogged() && can_append()) io::SleepFiber(kBacklogPollPeriod);
+  // A longer backlog would delay all writes.
+  while ((shard_.store->IsWriteBacklogged() || shard_.log->IsReplicaWriteStalled()) &&
+         can_append()) {
+    io::SleepFiber(kBacklogPollPeriod);
+  }
   const bool is_appended = can_append();
   if (is_appended) {
     partition.pipeline().WaitUntilCommittedUnderLease(
