@@ -128,7 +128,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
 - [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
-- [Nine fault scenarios failed on 240 nodes (open)](bugs/open/fault-scenarios-on-240-nodes.md)
+- [Nine fault scenarios failed on 240 nodes (partly open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Compactions and writes of large rows take uncounted memory (open)](bugs/open/large-rows-in-many-runs.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
@@ -361,6 +361,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One SELECT overflowed the stack](bugs/fixed/limits/window-stack-overflow.md)
 - [A write during `ALTER TABLE` evaluated the new columns on the event loop](bugs/fixed/limits/write-during-alter-blocked-the-event-loop.md)
 - [Writes of several rows of 5 MB exceeded the memory of a small leaf](bugs/fixed/limits/writes-of-large-rows-exceed-memory.md)
+- [A primary's writes overran a replica with slower flushes](bugs/fixed/limits/writes-overrun-slow-replica.md)
 
 ## Fixed bugs: operations
 
