@@ -155,9 +155,12 @@ TEST_F(PrivilegeTest, ViewRevealsNothingOfAHiddenInnerView) {
   EXPECT_THAT(tenant_->Query("EXPLAIN SELECT * FROM tokens"), IsError(1345));
   EXPECT_THAT(Query("EXPLAIN SELECT * FROM tokens"), HasSubstr("salaries"));
   RunAll({"ALTER TABLE hr.salaries DROP hidden_amount"});
-  EXPECT_THAT(tenant_->Query("SELECT * FROM tokens"), IsError(1356));
-  EXPECT_THAT(tenant_->Query("SELECT * FROM tokens"), Not(HasSubstr("hidden_amount")));
-  EXPECT_THAT(Query("SELECT * FROM tokens"), HasSubstr("hidden_amount"));
+  // As in MySQL, the error has no cause for any account.
+  const std::string expected_error =
+      "ERROR 1356: View 'shop.tokens' references invalid table(s) or column(s) or function(s) or "
+      "definer/invoker of view lack rights to use them";
+  EXPECT_EQ(tenant_->Query("SELECT * FROM tokens"), expected_error);
+  EXPECT_EQ(Query("SELECT * FROM tokens"), expected_error);
 }
 
 TEST_F(PrivilegeTest, ErrorsOfAViewNameNoObjectUnderIt) {

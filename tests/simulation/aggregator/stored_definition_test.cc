@@ -80,6 +80,7 @@ TEST_F(StoredDefinitionTest, AViewWithoutCreatorUsesTheCollationOfItsReader) {
       view.clear_creator_name();
       view.clear_creator_host();
       view.clear_sources();
+      view.clear_is_creator_current_user();
       if (format_version == 2) view.clear_collation();
     });
     Execute("SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci");
