@@ -615,6 +615,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The table that a restore filled was listed and writable](bugs/fixed/schema/restored-table-is-listed-and-writable.md)
 - [TRUNCATE and RENAME committed half of a transaction](bugs/fixed/schema/transaction-split-by-truncate.md)
 - [RENAME during RESTORE TABLE gave two tables one name](bugs/fixed/schema/two-tables-with-one-name.md)
+- [A full-text index slowed jobs that did not change it](bugs/fixed/schema/unchanged-fulltext-index-slows-jobs.md)
 - [Before FINALIZE UPGRADE, TRUNCATE spread the loss of a pair to a whole table](bugs/fixed/schema/unfinalized-cutover-awaits-lost-pair.md)
 - [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)

@@ -111,7 +111,7 @@ class RowBatchProgram : public access::LoadedProgram {
       if (writes_words || local_index_ != 0)
         TL_RETURN_IF_ERROR(writer_.codecs().front().DecodeValue(value, &row));
       if (writes_words)
-        batch_size += EstimateWordCount(row) * (kFulltextEntryCost + keys.key().size());
+        batch_size += EstimateWordCount(row, adds_data) * (kFulltextEntryCost + keys.key().size());
       if (local_index_ == 0) {
         ByteWriter writer(&context.GetOutput());
         writer.WriteBool(true);
@@ -131,12 +131,14 @@ class RowBatchProgram : public access::LoadedProgram {
   }
 
  private:
-  // Returns a bound for the full-text entries of `row` that the batch can write or delete.
-  size_t EstimateWordCount(RowView row) const {
+  // Returns a bound for the full-text entries of `row` that the batch can write or delete. With
+  // `adds_data`, it fills new columns and indexes, so the public indexes do not change.
+  size_t EstimateWordCount(RowView row, bool adds_data) const {
     size_t text_size = 0;
     for (size_t i = 0; i < writer_.codecs().size(); ++i) {
       const catalog::Index& index = writer_.codecs()[i].index();
       if (!index.is_fulltext || (local_index_ != 0 && i != local_index_)) continue;
+      if (adds_data && index.state == catalog::SchemaState::kPublic) continue;
       for (const catalog::IndexColumn& part : index.columns) {
         const Value& text = row[part.position];
         if (text.kind() == ValueKind::kString) text_size += text.GetString().size();

@@ -43,5 +43,29 @@ TEST(BatchSizeTest, ABatchWritesFewFulltextEntries) {
   }
 }
 
+TEST(BatchSizeTest, AnUnchangedFulltextIndexDoesNotReduceTheBatches) {
+  const auto count_job_steps = [](bool has_fulltext_index, const char* change) {
+    test_support::SteppedDatabase database(1);
+    const std::string create =
+        fmt::format("CREATE TABLE t (id INT PRIMARY KEY, n INT, body TEXT{})",
+                    has_fulltext_index ? ", FULLTEXT (body)" : "");
+    EXPECT_EQ(database.Run(create).status(), OkStatus());
+    for (int id = 0; id < 40; ++id) {
+      const std::string insert =
+          fmt::format("INSERT INTO t VALUES ({0}, {0}, REPEAT('word ', 4000))", id);
+      EXPECT_EQ(database.Run(insert).status(), OkStatus());
+    }
+    EXPECT_EQ(database.StartJob(change), OkStatus());
+    int step_count = 0;
+    for (; database.FindRunningJob() != nullptr; ++step_count) database.AdvanceJob();
+    EXPECT_EQ(database.GetJobOutcome(), OkStatus());
+    return step_count;
+  };
+  for (const char* change :
+       {"ALTER TABLE t ADD UNIQUE (n)", "ALTER TABLE t MODIFY n VARCHAR(20)"}) {
+    EXPECT_EQ(count_job_steps(true, change), count_job_steps(false, change)) << change;
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::ddl

@@ -8,7 +8,7 @@
 commit of those entries, which the batch's timeout does not cover.
 
 **Fix.** The size of a batch includes a bound for its full-text entries, so it has at most about 4,000 of them, or one row. That
-also applies to rewrites, key changes and row expiration in a table with such an index.
+also applies to row expiration, and to rewrites and key changes that rebuild such an index.
 
 **Cost.** Those jobs take more and smaller batches.
 
