@@ -311,13 +311,14 @@ StatusOr<uint64_t> ArchiveFiles::FindPinnedTimestamp(io::Disk& disk, WallTime no
 }
 
 Status ArchiveFiles::DeleteExpiredObjects(uint64_t cluster_id, uint64_t expiry_timestamp,
-                                          uint64_t replay_start, WallTime now) const {
+                                          uint64_t replay_start, WallTime now,
+                                          bool keeps_last_point) const {
   TL_RETURN_IF_ERROR(location_.RunOnWorker([&](io::Disk& disk) -> Status {
     TL_ASSIGN_OR_RETURN(const uint64_t pinned_timestamp, FindPinnedTimestamp(disk, now));
     expiry_timestamp = std::min(expiry_timestamp, pinned_timestamp);
     // A standby of an unavailable source stays at its last point, which needs its base.
     TL_ASSIGN_OR_RETURN(const uint64_t last_point, FindLastRecoveryPoint(expiry_timestamp));
-    if (last_point != 0) {
+    if (keeps_last_point && last_point != 0) {
       const StatusOr<RecoveryPoint> point = ReadRecoveryPoint(disk, last_point);
       if (!point.ok() && !IsLostObjectError(point.status())) return point.status();
       const uint64_t base_timestamp = point.ok() ? point->base_timestamp() : 0;

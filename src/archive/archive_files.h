@@ -51,10 +51,10 @@ class ArchiveFiles {
   // Returns the sorted names of this activation's streams.
   StatusOr<std::vector<std::string>> ListOwnStreams() const;
   // Deletes the objects and recovery points below `expiry_timestamp`, also those of other
-  // activations. It keeps those that a pin needs at `now`, the log above `replay_start`, and the
-  // last point below `expiry_timestamp` with its base.
+  // activations. It keeps those that a pin needs at `now`, the log above `replay_start`, and with
+  // `keeps_last_point` the last point below `expiry_timestamp` and its base.
   Status DeleteExpiredObjects(uint64_t cluster_id, uint64_t expiry_timestamp, uint64_t replay_start,
-                              WallTime now) const;
+                              WallTime now, bool keeps_last_point) const;
   // Records that this activation has ended, and where the log continues, if it does.
   Status WriteEndMark(std::string_view next_location) const;
   // Returns that location, or nothing if the activation has no such mark.

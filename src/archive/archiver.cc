@@ -12,6 +12,7 @@
 #include "archive/base_copier.h"
 #include "archive/base_copy.h"
 #include "archive/log_gaps.h"
+#include "archive/recovery_point.h"
 #include "archive/settings.h"
 #include "base/errors.h"
 
@@ -241,9 +242,11 @@ Status Archiver::DeleteExpiredObjects(const ArchiveFiles& files, const Inventory
   const topology::ClusterMapPointer map = resources_.control->GetMap();
   const std::vector<TimestampRange> ranges = inventory.ListCompleteRanges(map->partition_count());
   if (ranges.empty()) return OkStatus();
+  // No later point would ever replace the last one that a cluster recorded before START STANDBY.
+  const bool keeps_last_point = !map->state().catalog().entries().contains(kStandbyStateKey);
   return files.DeleteExpiredObjects(
       map->state().cluster_id(), std::min(GetExpiryTimestamp(settings_, *now), ranges.back().end),
-      replay_start, *now);
+      replay_start, *now, keeps_last_point);
 }
 
 Status Archiver::RecordGaps(const ArchiveFiles& files, const Inventory& inventory) {

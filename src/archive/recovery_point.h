@@ -12,6 +12,9 @@
 // The files of recovery points, which all activations at a location share. All calls need a fiber.
 namespace twinleaf::archive {
 
+// A cluster whose catalog has this entry is a standby, and records no points.
+inline constexpr const char* kStandbyStateKey = "standby";
+
 // Writes the points of one master and activation. Most hold only the changes of the catalog.
 class RecoveryPointWriter {
  public:

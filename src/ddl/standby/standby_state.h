@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "archive/archive_files.h"
+#include "archive/recovery_point.h"
 #include "base/status.h"
 #include "ddl/context.h"
 #include "ddl/standby/standby.pb.h"
@@ -15,7 +16,7 @@
 // What a standby stores in its catalog and in its partitions.
 namespace twinleaf::ddl {
 
-inline constexpr const char* kStandbyStateKey = "standby";
+using archive::kStandbyStateKey;
 // It starts with topology::kChangeLogKeyPrefix.
 inline constexpr std::string_view kStandbyProgressKey = "\xfeLOGA";
 

@@ -321,6 +321,21 @@ TEST_F(StandbyTest, LastRecoveryPointOutlastsTheExpiryPeriod) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM accounts"), "4");
 }
 
+TEST_F(StandbyTest, ArchiveThatBeganBeforeTheStandbyExpires) {
+  StartSource();
+  SwitchToNewCluster();
+  Execute("SET GLOBAL log_archive = 's3://bucket/own'");
+  Execute("SET GLOBAL log_archive_expire_seconds = 8");
+  RunBothClusters(3s);
+  ASSERT_THAT(ListArchiveFiles("/own/points/"), testing::Not(testing::IsEmpty()));
+  Execute(kStartStatement);
+  RunBothClusters(5s);
+  const std::vector<std::string> old_paths = ListArchiveFiles("/own/log-");
+  RunBothClusters(30s);
+  EXPECT_THAT(ListArchiveFiles("/own/log-"),
+              testing::Each(testing::Not(testing::AnyOfArray(old_paths))));
+}
+
 TEST_F(StandbyTest, LostRecoveryPointIsReportedAndReplaced) {
   StartSource();
   CreateBank();

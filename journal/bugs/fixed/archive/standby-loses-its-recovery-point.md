@@ -11,6 +11,10 @@ promotion.
 **Fix.** Expiry keeps the last point that all partitions have reached, and its base. The source reads its base every ten points,
 and writes a new one if it is lost. `SHOW STANDBY STATUS` reports an unreadable catalog.
 
+An independent model-run test found that the first version of the fix stopped the expiry of a standby's own archive, if that had
+a point from before `START STANDBY`. A standby records no points, so it keeps none.
+
 **Cost.** Objects stay for up to ten minutes longer, and nothing expires while a partition has no archived log.
 
-**Tests.** `StandbyTest.LastRecoveryPointOutlastsTheExpiryPeriod` and `StandbyTest.LostRecoveryPointIsReportedAndReplaced`.
+**Tests.** `StandbyTest.LastRecoveryPointOutlastsTheExpiryPeriod`, `StandbyTest.LostRecoveryPointIsReportedAndReplaced` and
+`StandbyTest.ArchiveThatBeganBeforeTheStandbyExpires`.
