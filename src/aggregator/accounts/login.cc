@@ -1,5 +1,6 @@
 #include "aggregator/accounts/login.h"
 
+#include <algorithm>
 #include <string>
 
 #include "base/errors.h"
@@ -34,17 +35,22 @@ mysql::ScrambleResult VerifyAccount(const Account* account, std::string_view non
   return secondary == mysql::ScrambleResult::kRejected ? primary : secondary;
 }
 
-// A new account such as root@localhost must not lock out an administrator that cannot log in from
-// another address, because it has no password or the cluster has no secret.
+// A new account such as root@localhost must not lock out the last usable administrator. A login
+// from another address needs a password and the cluster secret.
 const Account* FindLockedOutAdministrator(const mysql::LoginRequest& request,
                                           const Identity& identity, const Metadata& metadata,
                                           const ServerOptions& options) {
   if (!IsLoopbackHost(identity.client_host)) return nullptr;
   const Account* hidden =
       metadata.accounts.FindHiddenAdministrator(request.user, identity.client_host);
-  const bool is_locked_out = hidden != nullptr && (hidden->password_record().empty() ||
-                                                   options.get_cluster_secrets().primary.empty());
-  return is_locked_out ? hidden : nullptr;
+  if (hidden == nullptr || options.get_cluster_secrets().primary.empty()) return hidden;
+  const bool has_remote_administrator =
+      std::ranges::any_of(metadata.accounts.accounts(), [](const auto& entry) {
+        const Account& account = entry.second;
+        return IsAdministrator(account) && !account.is_locked() &&
+               !account.password_record().empty();
+      });
+  return has_remote_administrator ? nullptr : hidden;
 }
 
 // The full exchange of caching_sha2_password, in which the client sends the password itself.

@@ -90,6 +90,19 @@ def test_account_changes_need_a_second_node(node_directory):
         wait_until(is_refused_by_the_master, "an error that names the missing second node")
 
 
+def test_hidden_root_cannot_log_in_beside_a_remote_administrator(node_directory):
+    with run_aggregator(node_directory), connect() as root:
+        query(root, "CREATE USER admin@'192.0.2.1' IDENTIFIED BY 'remote'")
+        query(root, "GRANT ALL ON *.* TO admin@'192.0.2.1' WITH GRANT OPTION")
+        query(root, "ALTER USER root IDENTIFIED BY ''")
+        query(root, "CREATE USER root@localhost IDENTIFIED BY 'local'")
+        with pytest.raises(pymysql.OperationalError, match="1045"):
+            connect(password="")
+        query(root, "ALTER USER admin@'192.0.2.1' ACCOUNT LOCK")
+        with connect(password="") as session:
+            assert query(session, "SELECT CURRENT_USER()") == [("root@%",)]
+
+
 def test_process_list_hides_prepared_passwords(cluster, connection):
     def run_statements():
         # A long statement is parsed on another thread, while the process list is served.

@@ -7,7 +7,11 @@ address.
 
 **Cause.** A login gets the most specific account, and the rule that keeps the last administrator ignored that.
 
-**Fix.** While no administrator is reachable over loopback, and the hidden one cannot log in from another address, its password
-still selects it. A refusal of the `CREATE USER` would break the scripts that grant the privileges next.
+**Fix.** While no administrator is reachable over loopback, and none can log in from another address, the hidden one's
+password still selects it. A refusal of the `CREATE USER` would break the scripts that grant the privileges next.
 
-**Test.** `test_new_account_does_not_hide_the_last_administrator`.
+An independent model-run test found that the first version of the fix ignored the administrators of other addresses. It admitted
+a hidden `root` without a password, whom release 0.4.0 refuses, although another administrator could log in.
+
+**Tests.** `test_new_account_does_not_hide_the_last_administrator` and
+`test_hidden_root_cannot_log_in_beside_a_remote_administrator`.
