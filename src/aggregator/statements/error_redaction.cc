@@ -33,6 +33,15 @@ bool EvaluatesExpressions(const catalog::Table& child) {
          });
 }
 
+// Returns whether `message` ends with "for column 'NAME' at row N", and `child` lacks that column.
+bool NamesOtherColumn(std::string_view message, const catalog::Table& child) {
+  const std::string_view text = message.substr(0, message.find_last_not_of("0123456789") + 1);
+  return text.ends_with("' at row ") &&
+         std::ranges::none_of(child.columns, [&](const catalog::Column& column) {
+           return text.ends_with(fmt::format(" for column '{}' at row ", column.name));
+         });
+}
+
 // Returns the other tables that reference those which `uses` update or delete, at any depth.
 std::vector<catalog::TablePointer> ListChildTables(std::span<const planner::TableUse> uses,
                                                    const catalog::Catalog& catalog) {
@@ -61,7 +70,7 @@ std::optional<std::string> RedactMessage(uint16_t code, std::string_view message
   for (const catalog::TablePointer& child : children) {
     if (GetPrivileges(account, child->database, child->name) & privilege::kSelect) continue;
     if (IsValueError(code)) {
-      if (!EvaluatesExpressions(*child)) continue;
+      if (!EvaluatesExpressions(*child) || NamesOtherColumn(message, *child)) continue;
       return "An expression of the statement, or of a child table, got an incorrect value";
     }
     if (message.find(fmt::format("' for key '{}.", child->name)) != std::string_view::npos) {

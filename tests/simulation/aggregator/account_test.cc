@@ -119,6 +119,24 @@ TEST_F(AccountTest, CascadeQuotesNoValueOfAnUnreadableChild) {
               ::testing::AllOf(IsError(1292), ::testing::Not(HasSubstr("secret"))));
 }
 
+TEST_F(AccountTest, ErrorOfAParentKeepsItsValueUnlessAChildHasThatColumn) {
+  for (const char* text :
+       {"CREATE TABLE parent (id INT PRIMARY KEY, due DATE)", "INSERT INTO parent VALUES (1, NULL)",
+        "CREATE TABLE child (id INT PRIMARY KEY, parent_id INT, note TEXT, "
+        "n INT AS (IF(parent_id IS NULL, note, '0')), "
+        "FOREIGN KEY (parent_id) REFERENCES parent (id) ON DELETE SET NULL)",
+        "INSERT INTO child (id, parent_id, note) VALUES (1, 1, 'secret')",
+        "CREATE USER clerk IDENTIFIED BY 'password'", "GRANT ALL ON parent TO clerk"}) {
+    ASSERT_THAT(Query(text), ::testing::StartsWith("OK")) << text;
+  }
+  const auto clerk = ConnectAs(0, "clerk");
+  EXPECT_THAT(clerk->Query("UPDATE parent SET due = 'soon'"),
+              HasSubstr("'soon' for column 'due' at row 1"));
+  EXPECT_THAT(Query("DELETE FROM parent"), HasSubstr("'secret' for column 'n'"));
+  EXPECT_THAT(clerk->Query("DELETE FROM parent"),
+              ::testing::AllOf(IsError(1366), ::testing::Not(HasSubstr("secret"))));
+}
+
 TEST_F(AccountTest, DefinitionOfAViewNeedsSelect) {
   Query("CREATE VIEW notes AS SELECT 'secret' AS note");
   Query("CREATE USER clerk IDENTIFIED BY 'password'");

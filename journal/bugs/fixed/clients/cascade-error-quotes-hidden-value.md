@@ -10,6 +10,10 @@ without `SELECT`.
 **Fix.** Errors that quote a value do not name their table. So they get a general message if the statement can update a child
 that has generated columns, and that the account cannot read.
 
-**Cost.** Such an account gets the general message for its own incorrect values too.
+An independent model-run test found that the first version of the fix also hid which of the account's own columns had refused a
+value. An error that names a column which the child lacks now keeps its text.
 
-**Test.** `AccountTest.CascadeQuotesNoValueOfAnUnreadableChild`.
+**Cost.** Such an account gets the general message for the errors of its own expressions too, which name no column.
+
+**Tests.** `AccountTest.CascadeQuotesNoValueOfAnUnreadableChild` and
+`AccountTest.ErrorOfAParentKeepsItsValueUnlessAChildHasThatColumn`.
