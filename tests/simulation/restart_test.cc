@@ -958,6 +958,8 @@ TEST_F(RestartTest, RemovedAggregatorReadsNothingFromADemotedPrimary) {
   removed.SetMapWithheld(true);
   removed.SetPaused(true);
   cluster_->RunFor(5s);
+  // A leaf whose map has the removal would refuse the reads regardless of its lease.
+  leaf_->SetMapWithheld(true);
   ASSERT_EQ(cluster_->ChangeNode(NodeChange::REMOVE, removed), OkStatus());
   removed.SetPaused(false);
   cluster_->RunFor(2s);
@@ -965,7 +967,6 @@ TEST_F(RestartTest, RemovedAggregatorReadsNothingFromADemotedPrimary) {
   ASSERT_EQ(RunStep(read, 2).value_or("error"), "1");
 
   // The leaf keeps its lease up to the promotion.
-  leaf_->SetMapWithheld(true);
   const AvailabilityProbe first(cluster_.get(), cluster_->GetAggregator(0));
   const AvailabilityProbe second(cluster_.get(), cluster_->GetAggregator(1));
   for (const char* name : {"aggregator-0", "aggregator-1"}) {
