@@ -52,6 +52,9 @@ def test_affected_rows_follow_the_found_rows_flag(cluster, database, connection)
     with cluster.connect(database=database, client_flag=flag) as other:
         assert other.cursor().execute("UPDATE items SET stock = 5") == 2
         assert other.cursor().execute("UPDATE IGNORE items SET id = 9") == 2
+        upsert = "INSERT IGNORE INTO items VALUES (9, 0) ON DUPLICATE KEY UPDATE id = 2"
+        assert other.cursor().execute(upsert) == 1
+        assert connection.cursor().execute(upsert) == 0
         query(other, "CREATE TABLE parts (item INT REFERENCES items (id))")
         query(other, "INSERT INTO parts SELECT id FROM items")
         assert other.cursor().execute("DELETE IGNORE FROM items") == 0

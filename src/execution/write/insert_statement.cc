@@ -217,10 +217,13 @@ class InsertBody : public StatementBody {
     // MySQL reports only a generated id for an upsert from a query.
     if (values_ == nullptr && node_.on_duplicate == OnDuplicate::kUpdate) counts.last_id = 0;
     const uint64_t found_count = frame.statement()->count_found_rows ? counts.unchanged : 0;
+    // With IGNORE, MySQL reports the rows that it has not written as the duplicates.
+    const uint64_t duplicate_count =
+        node_.is_ignore ? counts.ignored + counts.unchanged : counts.changed + found_count;
     return StatementResult{
         .affected_rows = counts.inserted + counts.deleted + 2 * counts.changed + found_count,
         .matched_rows = rows.source_row_count,
-        .changed_rows = counts.deleted + counts.changed + counts.ignored + found_count,
+        .changed_rows = counts.deleted + duplicate_count,
         .generated_id = counts.generated_id,
         .last_insert_id = counts.generated_id != 0 ? counts.generated_id : counts.last_id};
   }

@@ -1,6 +1,7 @@
 #include "execution/write/target_writer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 #include "execution/recovery/move_record.h"
@@ -232,7 +233,11 @@ Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
       if (duplicate_callback_) TL_RETURN_IF_ERROR(duplicate_callback_());
       StoreRow(proposed_row, row.values);
       StoreRow(target_.row, existing_row);
-      return UpdateRow(existing_row, row.number);
+      const uint64_t ignored_count = counts_.ignored;
+      TL_RETURN_IF_ERROR(UpdateRow(existing_row, row.number));
+      // Unlike an ignored insertion, an ignored update has found a row.
+      counts_.unchanged += std::exchange(counts_.ignored, ignored_count) - ignored_count;
+      return OkStatus();
     }
     if (std::ranges::equal(existing_row, row.values) && IsReplacedInPlace()) {
       TL_RETURN_IF_ERROR(LockFormerKey(existing_row));
