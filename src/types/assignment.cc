@@ -228,7 +228,12 @@ class Assignment {
       number = std::floor(number) + std::rint((number - std::floor(number)) * factor) / factor;
     }
     const double stored = std::clamp(number, column_.is_unsigned ? 0 : -maximum, maximum);
-    if (stored != number) TL_RETURN_IF_ERROR(ReportOutOfRange());
+    // The FLOAT nearest to `maximum` can exceed it, but is a stored value of this type.
+    const bool is_stored_maximum = column_.id == TypeId::kFloat && source_.id == TypeId::kFloat &&
+                                   source_.length == column_.length &&
+                                   source_.scale == column_.scale &&
+                                   static_cast<float>(stored) == number;
+    if (stored != number && !is_stored_maximum) TL_RETURN_IF_ERROR(ReportOutOfRange());
     value_.SetDouble(column_.id == TypeId::kFloat ? static_cast<float>(stored) : stored);
     return OkStatus();
   }
