@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
+#include <ranges>
 #include <utility>
 
+#include "expression/json_table.h"
 #include "logical/functional_dependence.h"
 #include "logical/traversal.h"
 #include "optimizer/access_path/access_path.h"
@@ -12,12 +15,36 @@
 namespace twinleaf::optimizer {
 namespace {
 
+// Gives `path` and its nested paths an ordinality column, and adds those to `keys` so that they
+// sort the rows in document order.
+void AddOrdinalityColumns(expression::JsonTableColumn& path, Source& source, SlotTable& slots,
+                          ExpressionList* keys) {
+  expression::JsonTableColumn ordinality{.name = "ordinality"};
+  ordinality.kind = expression::JsonTableColumn::Kind::kOrdinality;
+  ordinality.type = DataType::Integer(TypeId::kInt, /*is_unsigned=*/true).WithNullable(true);
+  ordinality.slot = slots.Add(ordinality.type, source.alias + " ordinality");
+  source.slots.insert(ordinality.slot);
+  source.json_table.slots.push_back(ordinality.slot);
+  keys->push_back(slots.MakeReference(ordinality.slot));
+  // The rows of a nested path have NULL in the columns of its later siblings, which sorts first.
+  for (expression::JsonTableColumn& child : std::views::reverse(path.columns)) {
+    if (!child.columns.empty()) AddOrdinalityColumns(child, source, slots, keys);
+  }
+  path.columns.push_back(std::move(ordinality));
+}
+
 // Adds the columns that identify a row of `group`.
-void CollectRowKeys(const JoinGroup& group, const SlotTable& slots, ExpressionList* keys) {
+void CollectRowKeys(const JoinGroup& group, SlotTable& slots, ExpressionList* keys) {
   for (const SourcePointer& source : group.sources) {
     if (source->is_subquery) continue;
     if (source->kind == Source::Kind::kOuterJoin) {
       CollectRowKeys(source->group, slots, keys);
+      for (const SourcePointer& inner : source->group.sources)
+        source->slots.insert(inner->slots.begin(), inner->slots.end());
+    } else if (source->kind == Source::Kind::kJsonTable) {
+      auto path = std::make_shared<expression::JsonTableColumn>(*source->json_table.definition);
+      AddOrdinalityColumns(*path, *source, slots, keys);
+      source->json_table.definition = std::move(path);
     } else if (source->kind == Source::Kind::kTable) {
       for (const catalog::IndexColumn& part : source->table->GetPrimaryIndex().columns)
         keys->push_back(slots.MakeReference(source->first_slot + part.position));
@@ -105,7 +132,8 @@ Status RemoveOrderDependence(LogicalQuery& query, SlotTable& slots) {
   ExpressionList row_keys;
   // The rows of a sorted derived table keep its order.
   const bool is_sorted = query.from.HasOrderedSource();
-  if (!is_sorted) CollectRowKeys(query.from, slots, &row_keys);
+  if (!is_sorted && (query.is_grouped || !query.windows.empty()))
+    CollectRowKeys(query.from, slots, &row_keys);
   if (query.is_grouped && !is_sorted) TL_RETURN_IF_ERROR(ChooseGroupRows(query, slots));
   for (plan::AggregateOutput& aggregate : query.aggregates) {
     TL_ASSIGN_OR_RETURN(aggregate.function, MakeReproducible(aggregate.function, row_keys));
