@@ -14,6 +14,7 @@
 #include "ddl/definitions/table_editor.h"
 #include "ddl/migrations/generated_values.h"
 #include "ddl/migrations/prefix_indexes.h"
+#include "ddl/migrations/upgrade_failure.h"
 #include "ddl/parallel.h"
 #include "io/await_callback.h"
 #include "topology/partition_rules.h"
@@ -38,16 +39,16 @@ std::string_view GetOperation(const CollationUpgrade& upgrade) {
 
 // The catalog has this entry once the job of the column has been rolled back.
 std::string MakeFailureKey(const catalog::Table& table, uint32_t position) {
-  return fmt::format("failed_upgrade/{}/{}", table.id, table.columns[position].id);
+  return fmt::format("{}{}/{}", kUpgradeFailurePrefix, table.id, table.columns[position].id);
 }
 
 std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
   if (upgrade.drops_lookup_indexes)
-    return {fmt::format("failed_upgrade/{}/lookup_indexes", upgrade.table->id)};
+    return {fmt::format("{}{}/lookup_indexes", kUpgradeFailurePrefix, upgrade.table->id)};
   if (upgrade.computes_generated_values)
-    return {fmt::format("failed_upgrade/{}/generated_values", upgrade.table->id)};
+    return {fmt::format("{}{}/generated_values", kUpgradeFailurePrefix, upgrade.table->id)};
   if (upgrade.positions.empty())
-    return {fmt::format("failed_upgrade/{}/indexes", upgrade.table->id)};
+    return {fmt::format("{}{}/indexes", kUpgradeFailurePrefix, upgrade.table->id)};
   std::vector<std::string> keys;
   keys.reserve(upgrade.positions.size());
   for (const uint32_t position : upgrade.positions)
@@ -256,7 +257,7 @@ Status CollationUpgrader::PostponeJob(uint64_t job_id) {
   return store_.UpdateJob(job_id, [](Job job, JobEditor& editor) {
     if (!IsReversible(job))
       return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
-    for (Step& step : *job.mutable_rollback_steps()) step.clear_puts();
+    RemoveUpgradeFailures(job);
     return editor.RollBackJob(
         std::move(job),
         MakeError(errors::kInterrupted, "The job starts again once all copies are available"));
