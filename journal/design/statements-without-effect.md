@@ -23,7 +23,7 @@ The rule: implement the effect if a result or a guarantee depends on it. Accept 
 | `unique_checks = 0`, `READ UNCOMMITTED`, `ENGINE = MyISAM` or `MEMORY`, `max_sort_length`, `innodb_strict_mode` | They permit weaker behaviour, and do not promise it |
 | `LOW_PRIORITY`, `HIGH_PRIORITY`, `DELAYED`, `QUICK`, `CONCURRENT`, `DISABLE KEYS`, `USING HASH`, `CASCADE` and `RESTRICT` of `DROP` | InnoDB ignores them too |
 | Buffer sizes, `optimizer_switch`, optimizer hints, `sql_buffer_result`, `ROW_FORMAT` and other storage options, `ALTER TABLE ... FORCE` | They change only speed or space |
-| `ALGORITHM` of `ALTER TABLE`; `lock_wait_timeout` while a schema job waits for transactions | Tools use them to avoid blocking a table, and every job is online. `INSTANT` does not refuse a long job, though |
+| `ALGORITHM = INPLACE` of `ALTER TABLE`; `lock_wait_timeout` while a schema job waits for transactions | Tools use them to avoid blocking a table, and every job is online |
 | `FLUSH PRIVILEGES`, `LOGS`, `STATUS` and plain `TABLES` | Nothing is cached, rotated or counted per session |
 | `sql_log_off`, `long_query_time` | There are no such logs |
 | `sql_warnings` | It adds only an information string to a single-row `INSERT` |

@@ -76,7 +76,9 @@ std::optional<uint32_t> FindSourceColumn(const Table& old_table, const Table& ta
 struct ValueSettings {
   TimeZone time_zone;
   std::optional<WallTime> statement_time;
-  bool recomputes_stored_column = false;  // One that depends on the time zone.
+  // The job has rounded floating-point values, or computed a STORED column that depends on the time
+  // zone again. A replica does so only if it copies the table.
+  bool needs_table_copy = false;
 };
 
 // `column` of `table` is generated, or has an expression as its default.
@@ -109,6 +111,8 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
     bool uses_time_zone = false;
     if (source && !column.IsGenerated()) {
       const TypeId old_type = old_table.columns[*source].type.id;
+      settings.needs_table_copy |=
+          ddl::HaveSameFloatingPointFormat(old_table.columns[*source].type, column.type);
       const bool uses_date = old_type == TypeId::kTime && column.type.HasDate();
       if (uses_date) settings.statement_time = old_table.change_settings->statement_time;
       // A text can have a UTC offset.
@@ -136,7 +140,7 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
     if (is_replaced || std::ranges::count(old_table.checks, ddl::MakeValueConditionName(old_column),
                                           &catalog::CheckConstraint::name) != 0) {
       settings.time_zone = old_table.change_settings->time_zone;
-      settings.recomputes_stored_column |= is_replaced;
+      settings.needs_table_copy |= is_replaced;
     }
   }
   return settings;
@@ -427,7 +431,7 @@ class StatementCollector {
                                ignores_constraints && !HasSessionSettings(), values.time_zone,
                                GetSyntax());
     std::ranges::copy(padded_columns, std::back_inserter(alteration.last));
-    if (values.recomputes_stored_column) alteration.main.emplace_back("FORCE, ALGORITHM=COPY");
+    if (values.needs_table_copy) alteration.main.emplace_back("FORCE, ALGORITHM=COPY");
     const auto add = [&](const Table& target, const Clauses& clauses,
                          std::vector<SchemaStatement>& statements) {
       if (clauses.empty()) return;

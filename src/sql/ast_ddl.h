@@ -168,6 +168,7 @@ struct AlterAction {
 struct AlterTable {
   // What the LOCK clause keeps other sessions from: nothing, writes, or reads and writes.
   enum class Lock : uint8_t { kNone, kShared, kExclusive };
+  enum class Algorithm : uint8_t { kDefault, kInstant, kCopy };
 
   TableName table;
   std::vector<AlterAction> actions;
@@ -176,7 +177,8 @@ struct AlterTable {
   bool converts_text = false;  // CONVERT TO CHARACTER SET, given in `options.text`.
   std::optional<TableName> new_name;
   Lock lock = Lock::kNone;
-  std::vector<std::string> shard_key;  // Of ADD SHARD KEY.
+  Algorithm algorithm = Algorithm::kDefault;  // Also for INPLACE.
+  std::vector<std::string> shard_key;         // Of ADD SHARD KEY.
   // Set only by ANALYZE TABLE: new values of catalog::Index::lookup_part_count, by index id.
   std::optional<std::map<uint32_t, uint32_t>> lookup_part_counts;
 };

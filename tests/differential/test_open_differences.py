@@ -14,12 +14,21 @@ def make_case(name, mark, *statements):
 # The last statement of each case differs.
 CASES = [
     make_case(
-        "reduced-scale-of-double",
-        known_bug("journal/bugs/open/alter-rounds-doubles.md"),
+        "copy-of-double-with-reduced-scale",
+        known_bug("journal/bugs/open/kept-digits-are-rounded.md"),
         "CREATE TABLE t (id INT PRIMARY KEY, price DOUBLE(10, 4))",
         "INSERT INTO t VALUES (1, 1.2345)",
         "ALTER TABLE t MODIFY price DOUBLE(10, 2)",
-        "SELECT price * 1e2 FROM t",
+        "INSERT INTO t SELECT 2, price FROM t",
+        "SELECT ROUND(price * 1e4) FROM t WHERE id = 2",
+    ),
+    make_case(
+        "reduced-scale-of-double-with-virtual-column",
+        known_bug("journal/bugs/open/kept-digits-are-rounded.md"),
+        "CREATE TABLE t (id INT PRIMARY KEY, price DOUBLE(10, 4), tax DOUBLE AS (price / 5))",
+        "INSERT INTO t (id, price) VALUES (1, 1.2345)",
+        "ALTER TABLE t MODIFY price DOUBLE(10, 2)",
+        "SELECT ROUND(price * 1e4) FROM t",
     ),
     make_case(
         "checksum-with-address-test",
@@ -59,15 +68,3 @@ def test_result_equals_that_of_mysql(ports, database, statements):
     expected, actual = results
     assert expected[0] == 0
     assert_known_bug_fixed(actual == expected, f"the result is {actual} instead of {expected}")
-
-
-@known_bug("journal/bugs/open/alter-ignores-instant-algorithm.md")
-def test_instant_algorithm_is_refused_for_an_index(ports, database):
-    errors = []
-    for port in ports:
-        with connect(port) as connection:
-            query(connection, f"CREATE TABLE {database}.t (id INT PRIMARY KEY, a INT)")
-            statement = f"ALTER TABLE {database}.t ADD KEY (a), ALGORITHM = INSTANT"
-            errors.append(execute(connection, statement).error)
-    assert errors in ([1845, 0], [1845, 1845])
-    assert_known_bug_fixed(errors[1] == 1845, "ALTER TABLE succeeds instead of error 1845")

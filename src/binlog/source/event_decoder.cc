@@ -158,7 +158,7 @@ StatusOr<std::vector<SourceRowChange>> SourceRowsEvent::DecodeRows(
       std::optional<std::string> literal =
           GetBit(nulls, i) ? "NULL" : ReadLiteral(table->columns[i], *types[i], reader);
       // MySQL keeps the digits of existing values when ALTER TABLE lowers the D of DOUBLE(M,D).
-      // The target has such a value rounded already, so only a changed one must be exact.
+      // The target rounds such a value when it writes the row. Only a changed one must be exact.
       if (!GetBit(nulls, i) && types[i]->IsFloatingPoint() && (!literal || old_row == nullptr)) {
         literal = ReadUnroundedLiteral(table->columns[i], *types[i], value_reader);
         if (old_row != nullptr && (old_row->empty() || (*old_row)[i] != literal)) literal.reset();

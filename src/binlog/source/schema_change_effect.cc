@@ -120,7 +120,7 @@ class EffectChecker {
       if (!target_.has_source_time_zone && HasZonedValues(column)) {
         TL_RETURN_IF_ERROR(RefuseIfRowExists("TRUE", MakeTimeZoneError()));
       }
-      // MySQL copies the bytes, and Twinleaf writes the digits.
+      // MySQL copies the bytes. Before cluster version 6, Twinleaf writes the digits.
       if (column.old_column != nullptr && column.old_column->type.id == TypeId::kBit &&
           IsTextOrBlob(column.definition->type.kind)) {
         TL_RETURN_IF_ERROR(RefuseIfRowExists(

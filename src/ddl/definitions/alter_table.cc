@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "ddl/definitions/alter_algorithm.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
 #include "ddl/definitions/generated_columns.h"
@@ -147,6 +148,11 @@ class Alteration {
     TL_RETURN_IF_ERROR(ChangeShardKey());
     ReleaseLookupIndexes(old_, table_);
     TL_RETURN_IF_ERROR(AddNewConstraints());
+    // The source of a channel has run the statement already.
+    const Status instant_refusal = statement_.algorithm == sql::AlterTable::Algorithm::kInstant &&
+                                           builder_.session().shared_statement == nullptr
+                                       ? CheckInstantAlgorithm(statement_, old_, table_)
+                                       : OkStatus();
     RecomputeZonedColumns();
     TL_RETURN_IF_ERROR(PlanColumnData());
     if (!HasGeneratedColumn(old_))
@@ -173,7 +179,10 @@ class Alteration {
     }
     AddLookupIndexes(&old_, table_, builder_);
     TL_RETURN_IF_ERROR(ReplaceOutdatedViews(old_, table_, builder_));
-    return PlanTransition(transition_, builder_);
+    TL_RETURN_IF_ERROR(PlanTransition(transition_, builder_));
+    // A job that reads no rows is instant, whatever MySQL would need.
+    const auto has_tasks = [](const Step& step) { return !step.tasks().empty(); };
+    return std::ranges::any_of(builder_.job().steps(), has_tasks) ? instant_refusal : OkStatus();
   }
 
  private:
@@ -589,6 +598,11 @@ class Alteration {
                });
   }
 
+  bool HasVirtualReader(const DependencyGraph& graph, uint32_t position) const {
+    return std::ranges::any_of(graph.ListDependents(position, ElementKind::kColumn),
+                               [this](size_t index) { return table_.columns[index].IsVirtual(); });
+  }
+
   // A replica computes the default of the added `column` itself, unless that is one date or time.
   Status CheckReplicasGetSameValues(const Column& column) const {
     if (!builder_.snapshot().has_binary_log || !column.HasExpressionDefault()) return OkStatus();
@@ -607,8 +621,7 @@ class Alteration {
 
   bool IsCopiedByMysql() const {
     const SessionContext& session = builder_.session();
-    if (session.shared_statement != nullptr && session.shared_statement->copies_table)
-      return *session.shared_statement->copies_table;
+    if (statement_.algorithm == sql::AlterTable::Algorithm::kCopy) return true;
     const auto changes_character_set = [this](const Column& column) {
       const std::optional<uint32_t> position = old_.FindColumnById(column.id);
       return position && GetCollationInfo(column.type.collation).character_set !=
@@ -628,7 +641,9 @@ class Alteration {
     const SessionContext& session = builder_.session();
     if (session.active_version < cluster_version::kSafetyFixes || old_.is_temporary) return;
     const std::vector<uint32_t> positions = ListZonedStoredColumns(old_);
-    if (positions.empty() || !IsCopiedByMysql()) return;
+    const std::optional<bool> is_copied_by_source =
+        session.shared_statement != nullptr ? session.shared_statement->copies_table : std::nullopt;
+    if (positions.empty() || !is_copied_by_source.value_or(IsCopiedByMysql())) return;
     const bool is_replicated = session.shared_statement != nullptr ||
                                (builder_.snapshot().has_binary_log && !session.omits_binary_log);
     for (const uint32_t position : positions) {
@@ -677,6 +692,7 @@ class Alteration {
   // Decides where the values of each column come from. A converted column gets a new id.
   Status PlanColumnData() {
     const DependencyGraph graph(table_);
+    const bool is_copied_by_mysql = IsCopiedByMysql();
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
       Column& column = table_.columns[position];
       if (column.IsGenerated()) continue;
@@ -718,6 +734,11 @@ class Alteration {
                                     (column.default_expression != old_column.default_expression &&
                                      IsDefaultChecked(table_, column))) &&
                                    IsEvaluated(graph, position);
+      // The stored value of a VIRTUAL column can depend on the scale, and needs a second column.
+      if (!is_copied_by_mysql && HaveSameFloatingPointFormat(old_type, column.type) &&
+          (old_type.scale == column.type.scale || !HasVirtualReader(graph, position))) {
+        old_type = column.type.WithNullable(old_type.nullable);
+      }
       if (has_new_key_members || is_numbered || changes_results ||
           !CanChangeInPlace(old_column.name, old_type, column.type, transition_.conditions)) {
         column.id = table_.next_column_id++;

@@ -37,7 +37,7 @@ bool HasCompatibleEncoding(const DataType& old_type, const DataType& type) {
 
 bool IsChangedInPlace(const DataType& old_type, const DataType& type, bool is_indexed) {
   if (old_type.id != type.id || old_type.is_unsigned != type.is_unsigned) return false;
-  if (type.id <= TypeId::kBigInt) return true;
+  if (type.id <= TypeId::kBigInt || type.IsFloatingPoint()) return true;
   if (!type.IsString()) return old_type.WithNullable(true) == type.WithNullable(true);
   if (!HasCompatibleEncoding(old_type, type) ||
       (is_indexed && old_type.collation != type.collation))

@@ -23,6 +23,12 @@ inline std::string MakeValueConditionName(const catalog::Column& column) {
   return "value of " + column.name + " ";
 }
 
+// Returns whether the types differ at most in NULL and in the M and D of FLOAT(M,D) or DOUBLE(M,D).
+// MySQL then keeps the stored values, unless it copies the table.
+inline bool HaveSameFloatingPointFormat(const DataType& left, const DataType& right) {
+  return left.IsFloatingPoint() && left.id == right.id && left.is_unsigned == right.is_unsigned;
+}
+
 // Returns whether the columns, the primary key or the indexes of `table` make MySQL copy the rows
 // of `old_table`. A changed column has the same id in both.
 bool NeedsTableCopy(const catalog::Table& old_table, const catalog::Table& table);

@@ -324,16 +324,21 @@ CreateTable ReadCreateTable(TokenStream& tokens, bool is_reference) {
   return create;
 }
 
-// Every schema change is online, whichever algorithm it asks for.
-bool AcceptAlgorithmOption(TokenStream& tokens) {
-  if (!tokens.AcceptAny({"ALGORITHM =", "ALGORITHM"})) return false;
+std::optional<AlterTable::Algorithm> AcceptAlgorithmOption(TokenStream& tokens) {
+  if (!tokens.AcceptAny({"ALGORITHM =", "ALGORITHM"})) return std::nullopt;
+  if (tokens.Accept("INSTANT")) return AlterTable::Algorithm::kInstant;
+  if (tokens.Accept("COPY")) return AlterTable::Algorithm::kCopy;
   tokens.ReadName();
-  return true;
+  return AlterTable::Algorithm::kDefault;
 }
 
 bool AcceptAlterOption(TokenStream& tokens, AlterTable& alter) {
   tokens.RefuseAny({"PARTITION BY"}, "ALTER TABLE ... ");
-  if (!tokens.AcceptAny({"LOCK =", "LOCK"})) return AcceptAlgorithmOption(tokens);
+  if (!tokens.AcceptAny({"LOCK =", "LOCK"})) {
+    const std::optional<AlterTable::Algorithm> algorithm = AcceptAlgorithmOption(tokens);
+    alter.algorithm = algorithm.value_or(alter.algorithm);
+    return algorithm.has_value();
+  }
   if (tokens.Accept("SHARED")) {
     alter.lock = AlterTable::Lock::kShared;
   } else if (tokens.Accept("EXCLUSIVE")) {

@@ -273,6 +273,23 @@ def test_rows_are_changed_after_a_reduction_of_their_scale(source, connection, d
     assert_equal_rows(source, connection, database)
 
 
+def test_reduction_of_a_scale_rounds_as_at_the_source(source, connection):
+    run_statements(
+        source,
+        "CREATE TABLE t (price DOUBLE(10, 4), n INT)",
+        "INSERT INTO t VALUES (1.2345, 0), (2.3412, 0), (3.4523, 0)",
+    )
+    for statement in (
+        "ALTER TABLE t MODIFY price DOUBLE(10, 2)",
+        "DELETE FROM t WHERE price > 3",
+        "ALTER TABLE t MODIFY price DOUBLE(10, 1), MODIFY n BIGINT",
+    ):
+        run_statements(source, statement)
+        assert not wait_for_channel_error(connection, source)
+        select = "SELECT ROUND(price * 1e4) FROM t ORDER BY price"
+        assert query(connection, select) == query(source, select), statement
+
+
 def test_stored_column_is_equal_after_changes_in_other_time_zones(source, connection, database):
     run_statements(source, *ZONED_TABLE_STATEMENTS)
     for index, change in enumerate([*ZONED_TABLE_CHANGES, "ADD copied INT, ALGORITHM = COPY"]):

@@ -488,12 +488,26 @@ ZONED_TABLE_CHANGES = [
 def test_stored_column_is_equal_after_changes_in_other_time_zones(connection, database, replica):
     for statement in ZONED_TABLE_STATEMENTS:
         query(connection, statement)
-    for index, change in enumerate(ZONED_TABLE_CHANGES):
+    for index, change in enumerate([*ZONED_TABLE_CHANGES, "ALGORITHM = COPY"]):
         query(connection, f"SET time_zone = '+01:{index:02}'")
         query(connection, f"ALTER TABLE t {change}")
         wait_for_replica(replica, connection)
         select = f"SELECT local_time, local_minute FROM {database}.t"
         assert query(replica, select) == query(connection, select), change
+
+
+def test_doubles_are_equal_after_a_reduction_of_their_scale(connection, database, replica):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, price DOUBLE(10, 4))")
+    query(connection, "INSERT INTO t VALUES (1, 1.2345)")
+    for clauses, expected in [
+        ("DOUBLE(10, 3)", 12345),
+        ("DOUBLE(10, 2), ALGORITHM = COPY", 12300),
+        ("DOUBLE(10, 1), ADD CHECK (id > 0)", 12000),
+    ]:
+        query(connection, f"ALTER TABLE t MODIFY price {clauses}")
+        wait_for_replica(replica, connection)
+        select = f"SELECT ROUND(price * 1e4) FROM {database}.t"
+        assert query(replica, select) == query(connection, select) == [(expected,)], clauses
 
 
 @pytest.mark.parametrize("change", OFFSET_TEXT_CHANGES)

@@ -5,7 +5,7 @@
 **Symptom.** After `MODIFY` from `DOUBLE(10,4)` to `DOUBLE(10,2)`, each update or deletion of an older row stopped the channel, which
 release 0.4.0 did not do. In both, the insertion of 999999.99 into a `FLOAT(8,2)` stopped it with error 1264.
 
-**Cause.** MySQL [keeps the digits](../../open/alter-rounds-doubles.md) of existing values at that change, and the channel demanded
+**Cause.** MySQL [keeps the digits](../schema/alter-rounds-doubles.md) of existing values at that change, and the channel demanded
 exact values in both images of a row. The `FLOAT` nearest to 999999.99 is 1000000, which is out of range as a literal.
 
 **Fix.** Only a value that the event changes must be exact. The `FLOAT` nearest to a column's maximum is written as that maximum.
