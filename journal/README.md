@@ -118,8 +118,6 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
-- [ALTER TABLE ignores ALGORITHM = INSTANT (open)](bugs/open/alter-ignores-instant-algorithm.md)
-- [ALTER TABLE rounds values that MySQL keeps (open)](bugs/open/alter-rounds-doubles.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [The binary log loads some large values whole (open)](bugs/open/binary-log-converts-whole-values.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
@@ -130,6 +128,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
 - [Nine fault scenarios failed on 240 nodes (partly open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
+- [Some digits that MySQL keeps in DOUBLE(M,D) are rounded (open)](bugs/open/kept-digits-are-rounded.md)
 - [Compactions and writes of large rows take uncounted memory (open)](bugs/open/large-rows-in-many-runs.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
@@ -556,6 +555,8 @@ describes the code at the time of writing, so its names and figures can be out o
 
 - [ALTER TABLE could break a foreign key, a CHECK or a default](bugs/fixed/schema/alter-breaks-constraints.md)
 - [ALTER TABLE converted BIT to other text than MySQL](bugs/fixed/schema/alter-converts-bits-to-digits.md)
+- [ALTER TABLE ignored ALGORITHM = INSTANT](bugs/fixed/schema/alter-ignores-instant-algorithm.md)
+- [ALTER TABLE rounded values that MySQL keeps](bugs/fixed/schema/alter-rounds-doubles.md)
 - [ALTER TABLE accepted the lock of an alias](bugs/fixed/schema/alter-uses-lock-of-alias.md)
 - [ALTER TABLE with RENAME TO could fail after its other clauses took effect](bugs/fixed/schema/alter-with-rename-is-not-atomic.md)
 - [ALTER TABLE stored other values than MySQL](bugs/fixed/schema/altered-values.md)
@@ -641,6 +642,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A cascade of a shard key gave error 1452](bugs/fixed/sql/cascade-of-shard-key.md)
 - [Column names ignored case only for ASCII letters](bugs/fixed/sql/column-name-case.md)
 - [References to a common table chose different texts or tied rows](bugs/fixed/sql/common-table-equal-texts.md)
+- [A common table with two references sorted the rows of JSON_TABLE](bugs/fixed/sql/common-table-sorts-json-table-rows.md)
 - [Two references to a common table had different sums](bugs/fixed/sql/common-table-sums.md)
 - [Two references to a common table numbered its ties differently](bugs/fixed/sql/common-table-ties.md)
 - [JDBC read a computed TINYINT as a Boolean](bugs/fixed/sql/computed-boolean-length.md)
@@ -659,6 +661,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Binary ENUM and SET columns lost spaces and their character set](bugs/fixed/sql/enum-expressions.md)
 - [EXPLAIN and errors showed the definition of a hidden inner view](bugs/fixed/sql/explain-showed-hidden-view.md)
 - [Storing an extreme DOUBLE as text aborted the node](bugs/fixed/sql/extreme-double-to-text.md)
+- [The maximum of FLOAT(M,D) could not be copied](bugs/fixed/sql/float-maximum-cannot-be-copied.md)
 - [A FLOAT lost digits in a VARCHAR column](bugs/fixed/sql/float-to-varchar-digits.md)
 - [FOR UPDATE needed only SELECT in DO, SET and views](bugs/fixed/sql/for-update-needed-only-select.md)
 - [The foreign keys of a parent applied in another order than in MySQL](bugs/fixed/sql/foreign-key-action-order.md)
@@ -680,6 +683,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A hexadecimal bound was compared with a clamped indexed column](bugs/fixed/sql/hexadecimal-bound-of-narrow-index.md)
 - [INSERT IGNORE dropped a row that references itself](bugs/fixed/sql/ignore-drops-self-reference.md)
 - [IGNORE dropped all text after a character that the column lacks](bugs/fixed/sql/ignore-truncates-text.md)
+- [An upsert whose update was ignored reported no found row](bugs/fixed/sql/ignored-upsert-finds-no-row.md)
 - [An index on an expression changed a comparison](bugs/fixed/sql/indexed-expression-comparison.md)
 - [An index on an expression disabled a materialized view](bugs/fixed/sql/indexed-expression-disables-view.md)
 - [An index on an expression changed answers in other time zones](bugs/fixed/sql/indexed-expression-time-zone.md)
