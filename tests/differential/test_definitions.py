@@ -58,6 +58,15 @@ def test_lock_of_an_alias_permits_what_it_does_in_mysql(connections, statement, 
         assert execute(server, statement).error == expected_error
 
 
+def test_table_with_a_read_lock_can_be_altered_if_its_alias_has_a_write_lock(connections):
+    for server in connections:
+        query(server, "CREATE TABLE t (id INT PRIMARY KEY)")
+        query(server, "LOCK TABLES t READ")
+        assert execute(server, "ALTER TABLE t ADD a INT").error == 1099
+        query(server, "LOCK TABLES t READ, t AS other WRITE")
+        assert execute(server, "ALTER TABLE t ADD a INT").error == 0
+
+
 def run_statements(connections, statements):
     """Asserts that each statement has the same error and rows on both servers."""
     for statement in statements:

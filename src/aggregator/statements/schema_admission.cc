@@ -41,7 +41,8 @@ struct AccessCollector {
   }
   void operator()(const sql::AlterTable& command) {
     AddUse(command.table);
-    // Unlike the other schema changes of MySQL, it cannot use the lock of an alias.
+    // Unlike the other schema changes of MySQL, it also needs some lock under the table's own name.
+    AddUse(command.table, TableOperation::kSelect);
     uses.back().aliases.push_back(command.table.name);
     for (const sql::ForeignKeyDefinition& key : command.added.foreign_keys) {
       const std::string& database =
