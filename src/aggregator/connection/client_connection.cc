@@ -324,6 +324,7 @@ void ClientConnection::LogIn(const StatusOr<mysql::LoginRequest>& request) {
 void ClientConnection::StartSession(const Identity& identity) {
   statements_.Clear();
   has_unreported_rollback_ = false;
+  if (session_) session_->table_locks().HandleQuit();
   session_.emplace(thread_, identity);
 }
 

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "ddl/jobs/job.h"
 #include "locking/cluster_lock.h"
+#include "types/conversion.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -173,13 +174,16 @@ Status TableLocks::AdmitExpiringTable(std::string_view database, std::string_vie
   if (!IsLoadingDump() || session_->metadata().catalog->FindTable(database, name) != nullptr) {
     return OkStatus();
   }
-  is_loading_definitions_ = true;
-  return PauseExpiration({std::string(database), std::string(name)});
+  return PauseExpiration({std::string(database), std::string(name)}, /*may_lack_children=*/false);
 }
 
 void TableLocks::HandleQuit() {
-  // A dump that saves the setting in this variable ends with a statement that restores it.
-  if (session_->GetUserVariable("old_foreign_key_checks").is_null()) load_markers_.clear();
+  // A dump that saves the setting in this variable restores it and the SQL mode at its end.
+  const Value saved_checks = session_->GetUserVariable("old_foreign_key_checks");
+  if (saved_checks.is_null() ||
+      (ConvertToInteger(saved_checks) == 0 && session_->settings().generates_id_for_zero)) {
+    load_markers_.clear();
+  }
 }
 
 void TableLocks::EndStatement() {
@@ -214,20 +218,26 @@ bool TableLocks::IsLoadingDump() const {
 Status TableLocks::PauseExpirationForInsertion(std::string_view database,
                                                const ResourceSet& accesses) {
   SqlThread& thread = session_->thread();
-  for (const sql::TableName& table : thread.expiration_control().ListPausesForInsertion(
-           *thread.GetMetadata()->catalog, database, accesses, is_loading_definitions_)) {
-    TL_RETURN_IF_ERROR(PauseExpiration(table));
+  const MetadataPointer metadata = thread.GetMetadata();
+  const catalog::Catalog& catalog = *metadata->catalog;
+  for (const sql::TableName& name : thread.expiration_control().ListPausesForInsertion(
+           catalog, database, accesses, is_loading_definitions_)) {
+    // A script that creates a table and fills only other ones is no load of that table.
+    const catalog::TablePointer table = catalog.FindTable(name.database, name.name);
+    const bool is_loaded = table != nullptr && (accesses.FindMode(table->id) == Mode::kWrite ||
+                                                !catalog.GetReferencingKeys(*table).empty());
+    TL_RETURN_IF_ERROR(PauseExpiration(name, is_loading_definitions_ && is_loaded));
   }
   return OkStatus();
 }
 
-Status TableLocks::PauseExpiration(const sql::TableName& table) {
+Status TableLocks::PauseExpiration(const sql::TableName& table, bool may_lack_children) {
   SqlThread& thread = session_->thread();
   const std::shared_ptr<const ExpirationPause> pause = thread.expiration_control().PauseExpiration(
       MakeExpirationResource(table.database, table.name));
   if (std::ranges::count(expiration_pauses_, pause) == 0) expiration_pauses_.push_back(pause);
   // An application that only inserts without checks can end in any way.
-  if (is_loading_definitions_ || !session_->settings().generates_id_for_zero) {
+  if (may_lack_children || !session_->settings().generates_id_for_zero) {
     const auto marker = thread.expiration_control().MarkUnfinishedLoad(table);
     if (std::ranges::count(load_markers_, marker) == 0) load_markers_.push_back(marker);
   }

@@ -98,7 +98,7 @@ class TableLocks {
 
   // Call it before the session creates a table of this name that may have a TTL.
   Status AdmitExpiringTable(std::string_view database, std::string_view name);
-  // Call it if the client ends the session with COM_QUIT. Otherwise its load is interrupted.
+  // Call it if the client ends the session with a command. Otherwise its load is interrupted.
   void HandleQuit();
 
  private:
@@ -122,7 +122,9 @@ class TableLocks {
   bool IsLoadingDump() const;
   Status PauseExpirationForInsertion(std::string_view database,
                                      const locking::ResourceSet& accesses);
-  Status PauseExpiration(const sql::TableName& table);
+  // Also marks the load as unfinished if the rows of `table` `may_lack_children` so far, or if the
+  // session has the SQL mode of a dump.
+  Status PauseExpiration(const sql::TableName& table, bool may_lack_children);
   void UpdateLocksAfterStatement();
   void AcceptDefinitions();
   size_t HashProtectedState(const HeldLock& held) const;

@@ -150,6 +150,11 @@ class Restorer {
     }
     if (statement_.has_accounts) TL_RETURN_IF_ERROR(ReadAccounts(manifest));
     source_ = backup->databases().begin()->second;
+    // The log can still change the children in this database, so those are counted after it.
+    for (const auto& [id, count] : manifest.child_counts()) {
+      if (const catalog::TablePointer table = backup->FindTable(id))
+        child_counts_[id] = count - std::min<size_t>(count, CountChildren(*table));
+    }
     for (const PartitionContents& contents : manifest.partitions()) {
       *AddTask().mutable_contents() = contents;
     }
@@ -182,10 +187,7 @@ class Restorer {
       }
     }
     for (const auto& [name, table] : source_.tables) {
-      if (!table->FindTtlColumn()) continue;
-      const auto entry = manifest.child_counts().find(table->id);
-      child_counts_[table->id] = std::max<size_t>(
-          CountChildren(*table), entry == manifest.child_counts().end() ? 0 : entry->second);
+      if (table->FindTtlColumn()) child_counts_[table->id] += CountChildren(*table);
     }
     if (statement_.table) TL_RETURN_IF_ERROR(SelectTable(*statement_.table));
     for (const auto& [name, table] : source_.tables) {
@@ -218,7 +220,7 @@ class Restorer {
                           ChangeBuilder& builder) const {
     const auto entry = child_counts_.find(source_id);
     // No other child can reference a copy.
-    if (entry == child_counts_.end() || name_ != source_.name ||
+    if (entry == child_counts_.end() || !table.FindTtlColumn() || name_ != source_.name ||
         statement_.table.value_or(table.name) != table.name ||
         CountChildren(table) >= entry->second) {
       return;

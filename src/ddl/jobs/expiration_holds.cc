@@ -130,6 +130,21 @@ void ExpirationHolds::RecordPause(const catalog::Table& table) {
   QueueChange(MakeKey(table.id), EncodeHold({hold ? hold->first_time : *now, *now, is_unfinished}));
 }
 
+void ExpirationHolds::PollPause(const catalog::Table& table) {
+  if (resources_.is_expiration_paused(table)) {
+    paused_names_[table.id] = {table.database, table.name};
+    return RecordPause(table);
+  }
+  const auto entry = paused_names_.find(table.id);
+  if (entry == paused_names_.end()) return;
+  const auto& [database, name] = entry->second;
+  const catalog::Table former_table{.id = table.id, .database = database, .name = name};
+  const std::optional<Hold> hold = FindHold(*resources_.control_client->GetMap(), table.id);
+  if ((!hold || hold->is_unfinished) && resources_.is_expiration_paused(former_table))
+    return RecordPause(former_table);
+  paused_names_.erase(entry);
+}
+
 void ExpirationHolds::RecordPass(TableId id, WallTime start_time) {
   DiscardStaleState();
   if (!pending_changes_.contains(MakeKey(id)) &&
@@ -139,8 +154,11 @@ void ExpirationHolds::RecordPass(TableId id, WallTime start_time) {
 }
 
 void ExpirationHolds::DeleteObsoleteHolds(const catalog::Catalog& catalog) {
-  std::erase_if(pass_times_,
-                [&](const auto& entry) { return catalog.FindTable(entry.first) == nullptr; });
+  const auto is_dropped = [&](const auto& entry) {
+    return catalog.FindTable(entry.first) == nullptr;
+  };
+  std::erase_if(pass_times_, is_dropped);
+  std::erase_if(paused_names_, is_dropped);
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   for (const auto& [key, value] : map->state().catalog().entries()) {
     TableId id = 0;

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/status.h"
 #include "catalog/table.h"
@@ -33,6 +34,9 @@ class ExpirationHolds {
 
   // Records the pause of `table` in the background, unless its hold is recent.
   void RecordPause(const catalog::Table& table);
+  // Calls RecordPause() if this node knows of a pause of `table`. The locks of an unfinished load
+  // also count if they have the name that `table` had before a RENAME.
+  void PollPause(const catalog::Table& table);
   // Records that a pass over the table `id`, which began at `start_time`, has ended without errors.
   void RecordPass(TableId id, WallTime start_time);
   // Deletes, in the background, the holds of tables that `catalog` lacks or has without a TTL.
@@ -64,6 +68,8 @@ class ExpirationHolds {
   std::map<std::string, WallTime> marker_times_;  // By the key of the hold.
   std::set<std::string> reported_keys_;           // Of the unfinished holds that the log names.
   std::map<TableId, WallTime> pass_times_;        // The start of the last pass that met no hold.
+  // The database and the name under which each table was paused at the last poll.
+  std::map<TableId, std::pair<std::string, std::string>> paused_names_;
   uint64_t term_ = 0;
   io::FiberGroup fibers_;
 };

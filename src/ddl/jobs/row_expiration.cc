@@ -206,7 +206,7 @@ void ExpirationScheduler::StartDuePasses() {
   }
   for (auto& [id, due_time] : due_times_) {
     const catalog::TablePointer table = catalog.FindTable(id);
-    if (table != nullptr && resources_.is_expiration_paused(*table)) holds_.RecordPause(*table);
+    if (table != nullptr) holds_.PollPause(*table);
     if (due_time > now) continue;
     // A pass that waited for a lock would delay those of other tables.
     if (table != nullptr && resources_.register_expiration(*table)->HasConflictingLock()) continue;

@@ -66,7 +66,7 @@ TEST_F(ExpirationHoldTest, AnInterruptedLoadKeepsParentsAcrossAFailover) {
 }
 
 TEST_F(ExpirationHoldTest, ALoadThatAddsItsForeignKeysLastKeepsParents) {
-  LoadFile(0, {kCreateCarts, "CREATE TABLE orders (cart INT)", "SET foreign_key_checks = 1"});
+  LoadFile(0, {kCreateCarts, "CREATE TABLE orders (cart INT)"});
   cluster_->RunFor(kResumptionTime);
   LoadFile(1, {kInsertOldCarts});
   LoadFile(2, {"INSERT INTO orders VALUES (1), (2)"});
@@ -164,6 +164,57 @@ TEST_F(ExpirationHoldTest, RowsExpireAfterAClientHasLoadedAFileAndQuit) {
   EXPECT_EQ(CountCartsAfter(kResumptionTime), "1");
 }
 
+TEST_F(ExpirationHoldTest, RowsExpireAfterAConnectionPoolHasResetTheSessionOfALoad) {
+  Execute("SET foreign_key_checks = 0");
+  for (const std::string_view statement : {kCreateCarts, kCreateOrders, kInsertOldCarts})
+    Execute(statement);
+  Execute("INSERT INTO orders VALUES (1)");
+  client_->SendCommand("\x1f");  // COM_RESET_CONNECTION
+  ASSERT_EQ(client_->ReadAnswer(), "OK");
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "1");
+}
+
+TEST_F(ExpirationHoldTest, ADumpWhoseSessionBeganWithoutChecksIsUnfinishedOnlyBeforeItsEnd) {
+  const auto start_dump = [&] {
+    client_ = Connect(1);
+    Execute("SET foreign_key_checks = 0");
+    Execute("SET @OLD_FOREIGN_KEY_CHECKS = @@FOREIGN_KEY_CHECKS, FOREIGN_KEY_CHECKS = 0");
+    Execute("SET @OLD_SQL_MODE = @@SQL_MODE, SQL_MODE = 'NO_AUTO_VALUE_ON_ZERO'");
+  };
+  start_dump();
+  for (const std::string_view statement : {kCreateCarts, kCreateOrders, kInsertOldCarts})
+    Execute(statement);
+  Execute("INSERT INTO orders VALUES (1)");
+  Quit();
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
+  start_dump();
+  Execute("INSERT INTO orders VALUES (2)");
+  Execute("SET SQL_MODE = @OLD_SQL_MODE, FOREIGN_KEY_CHECKS = @OLD_FOREIGN_KEY_CHECKS");
+  Quit();
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "2");
+}
+
+TEST_F(ExpirationHoldTest, RowsExpireAfterALostConnectionHasInsertedOnlyIntoAnotherTable) {
+  LoadFile(0, {kCreateCarts, "CREATE TABLE settings (id INT)", "INSERT INTO settings VALUES (1)"});
+  Execute("INSERT INTO carts VALUES (1, NOW() - INTERVAL 1 DAY + INTERVAL 5 SECOND)");
+  EXPECT_EQ(CountCartsAfter(kResumptionTime), "0");
+}
+
+TEST_F(ExpirationHoldTest, ARenamedTableExpiresOnlyIfItsLoadHasFinished) {
+  for (const bool is_finished : {true, false}) {
+    Execute("DROP TABLE IF EXISTS carts");
+    client_ = Connect(1);
+    Execute("SET foreign_key_checks = 0");
+    Execute("CREATE TABLE new_carts (time DATETIME) TTL = time + INTERVAL 1 DAY");
+    Execute("INSERT INTO new_carts VALUES (NOW() - INTERVAL 1 DAY + INTERVAL 10 SECOND)");
+    cluster_->RunFor(3s);
+    Execute("RENAME TABLE new_carts TO carts");
+    if (is_finished) Execute("SET foreign_key_checks = 1");
+    client_ = Connect(1);
+    EXPECT_EQ(CountCartsAfter(kResumptionTime), is_finished ? "0" : "1");
+  }
+}
+
 TEST_F(ExpirationHoldTest, ARestoredParentWaitsForAllItsChildren) {
   Execute("CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME)");
   Execute(kCreateOrders);
@@ -212,7 +263,7 @@ TEST_F(ExpirationHoldTest, ALoadKeepsParentsIfItsAggregatorCannotReachTheMaster)
 }
 
 TEST_F(ExpirationHoldTest, NewRowsExpireInATableThatWasCreatedWithoutChecks) {
-  LoadFile(0, {kCreateCarts, "SET foreign_key_checks = 1"});
+  LoadFile(0, {kCreateCarts});
   Execute("INSERT INTO carts VALUES (1, NOW() - INTERVAL 1 DAY + INTERVAL 5 SECOND)");
   EXPECT_EQ(CountCartsAfter(kResumptionTime), "0");
   ASSERT_TRUE(HasHold());

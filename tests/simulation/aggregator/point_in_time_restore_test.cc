@@ -100,6 +100,20 @@ TEST_F(PointInTimeRestoreTest, ConcurrentIncrementsAreRestoredInCommitOrder) {
   EXPECT_LT(transfer_count, acknowledged_transfer_count_);
 }
 
+TEST_F(PointInTimeRestoreTest, RowsExpireAlthoughAChildOfTheBackupWasDroppedLater) {
+  StartSmallCluster();
+  Execute("CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME) TTL = time + INTERVAL 1 DAY");
+  Execute("CREATE TABLE orders (cart INT REFERENCES carts (id))");
+  BackUp();
+  Execute("DROP TABLE orders");
+  const std::string time = FormatTime(ReadTime());
+  Execute("DROP DATABASE shop");
+  Execute(fmt::format("RESTORE DATABASE shop FROM 's3://bucket/base' UNTIL '{}'", time));
+  Execute("INSERT INTO shop.carts VALUES (1, '2001-01-01')");
+  cluster_->RunFor(12s);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM shop.carts"), "0");
+}
+
 TEST_F(PointInTimeRestoreTest, FailoversAndMovesLeaveNoGapEvenWhileTheBucketIsUnreachable) {
   StartArchivedCluster({.leaf_count = 2, .partition_count = 4});
   CreateBank();

@@ -8,7 +8,7 @@ over five hours, or if a parent expired during the break.
 **Cause.** The [hold](expiration-after-paused-load.md) inferred the end of a load from the rows, which can look like those of a complete
 load.
 
-**Fix.** A connection that loads definitions, or has `NO_AUTO_VALUE_ON_ZERO`, also holds a marker lock. It releases the marker at once if it
+**Fix.** A connection that loads definitions [and rows](finished-load-stops-expiration.md), or has `NO_AUTO_VALUE_ON_ZERO`, also holds a marker lock. It releases the marker at once if it
 turns the checks on, or if it quits and has not saved the setting in `@OLD_FOREIGN_KEY_CHECKS`. In any other case, including the failure of
 its aggregator, the marker ends together with the pause. The master then keeps the whole table for seven days, or until a later load has
 paused the table without a marker.
