@@ -580,6 +580,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)
 - [A cascade that always timed out stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-slow-cascade.md)
 - [Row expiration trusted the wall clock of one leaf](bugs/fixed/schema/expiration-trusts-one-clock.md)
+- [Row expiration stopped for seven days although no load was unfinished](bugs/fixed/schema/finished-load-stops-expiration.md)
 - [ADD FULLTEXT delayed the writers of its table](bugs/fixed/schema/fulltext-build-blocks-writers.md)
 - [A GLOBAL index prevented a foreign key to a reference or unsharded table](bugs/fixed/schema/global-index-refuses-foreign-key.md)
 - [IGNORE skipped rows for a schema job's temporary constraints](bugs/fixed/schema/ignore-temporary-checks.md)
