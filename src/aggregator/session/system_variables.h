@@ -94,7 +94,7 @@ StatusOr<const VariableDefinition*> FindVariable(std::string_view name);
 
 // Returns whether the variable `name` has no global value that new sessions could copy.
 inline bool IsSessionOnly(std::string_view name) {
-  return name == "timestamp" || name == "character_set_database";
+  return name == "timestamp" || name == "character_set_database" || name == "sql_log_bin";
 }
 
 // Returns whether the variable `name` can be set only for the whole cluster.

@@ -44,7 +44,8 @@ class VariableUpdate {
       }
       const SystemVariables& globals = session_->metadata().global_variables;
       TL_RETURN_IF_ERROR(AddSessionValue(scope, *variable, value.value_or(globals.Get(*variable))));
-      if (name == "sql_log_bin") return AddSessionLogging(variables_.Get(*variable).GetUint() != 0);
+      if (name == "sql_log_bin")
+        return AddSessionLogging(variables_.Get(*variable).GetUint() != 0 || IsFromDump());
       if (variable->name != kIsolationName) return OkStatus();
       const bool is_default = !value && !globals.settings().has_assigned_isolation;
       is_next_isolation_default_ = is_default;
@@ -52,7 +53,7 @@ class VariableUpdate {
         variables_.ClearIsolationAssignment();
       return OkStatus();
     }
-    if (IsSessionOnly(name) || name == "sql_log_bin") {
+    if (IsSessionOnly(name)) {
       return MakeError(errors::kSessionVariable,
                        "Variable '{}' is a SESSION variable and can't be used with SET GLOBAL",
                        name);
@@ -185,6 +186,13 @@ class VariableUpdate {
     if (is_access_mode) next_is_read_only_.reset();
     assigned_variables_.insert(&variable);
     return OkStatus();
+  }
+
+  // Recognizes mysqldump's assignment of sql_log_bin. The rows of a dump are logged even if its
+  // gtid_purged is a comment or its last statement.
+  bool IsFromDump() const {
+    return session_->statement_text().find("@@SESSION.SQL_LOG_BIN= 0") != std::string_view::npos &&
+           !session_->GetUserVariable("mysqldump_temp_log_bin").is_null();
   }
 
   // Without a binary log, an assignment that MySQL would refuse only has no effect.

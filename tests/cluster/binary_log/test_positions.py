@@ -7,6 +7,7 @@ import pymysql
 import pytest
 
 from tests.cluster.binary_log.replica import get_position, list_gtid_numbers, read_log
+from tests.cluster.binary_log.test_migration import dump_database, load_dump
 from tests.cluster.harness import query, wait_until
 
 DECODED_ROWS = ("--verbose", "--base64-output=DECODE-ROWS")
@@ -121,6 +122,15 @@ def test_log_has_the_rows_of_a_dump(cluster, connection):
     query(connection, "SET GLOBAL gtid_purged = %s", "+" + position[2])
     query(connection, "INSERT INTO t VALUES ('dumped')")
     assert "@1='dumped'" in read_since(cluster, position, *DECODED_ROWS)
+
+
+def test_log_has_the_rows_of_a_dump_whose_gtids_are_a_comment(cluster, connection, database):
+    query(connection, "CREATE TABLE t AS SELECT 'dumped' AS name")
+    dump = dump_database(connection.port, database, "--set-gtid-purged=COMMENTED")
+    assert "SQL_LOG_BIN= 0" in dump
+    position = get_position(connection)
+    load_dump(connection.port, dump + "SET sql_log_bin = 0; INSERT INTO t VALUES ('after');")
+    assert re.findall(r"@1='(\w+)'", read_since(cluster, position, *DECODED_ROWS)) == ["dumped"]
 
 
 def test_sql_log_bin_needs_super_and_no_transaction(cluster, connection):
