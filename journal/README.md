@@ -141,10 +141,12 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
 - [A damaged checkpoint keeps a RocksDB leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
+- [A generated value of NO_UNSIGNED_SUBTRACTION stops a replica (open)](bugs/open/signed-subtraction-stops-replica.md)
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [Wrong generated values of release 0.4.0 stay in keys and in columns that depend on the time zone (open)](bugs/open/some-generated-values-stay-wrong.md)
+- [STORED columns differ after some changes for which MySQL copies a table (open)](bugs/open/some-table-copies-are-not-recognized.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 
 ## Fixed bugs: archive
@@ -477,6 +479,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The binary log omitted the values that a schema change computes](bugs/fixed/replication/binary-log-omits-computed-values.md)
 - [The binary log omitted the rows of RESTORE TABLE](bugs/fixed/replication/binary-log-omits-restored-table.md)
 - [The binary log omitted the settings of a schema change](bugs/fixed/replication/binary-log-omits-session-settings.md)
+- [The binary log omitted a dump whose GTIDs are a comment](bugs/fixed/replication/binary-log-omits-some-dumps.md)
 - [Logged schema changes and restores stopped a MySQL replica](bugs/fixed/replication/binary-log-schema-statements.md)
 - [A burst of writes ended the binary log](bugs/fixed/replication/burst-ends-binary-log.md)
 - [A cancelled takeover makes a solo leaf commit without its witnesses](bugs/fixed/replication/cancelled-takeover-leaves-gap.md)
@@ -546,6 +549,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The process list showed SOURCE_PASSWORD](bugs/fixed/replication/source-password-in-process-list.md)
 - [A channel sent its password in clear text despite SOURCE_SSL = 1](bugs/fixed/replication/source-password-without-tls.md)
 - [The binary log ignored sql_log_bin](bugs/fixed/replication/sql-log-bin-has-no-effect.md)
+- [A global sql_log_bin of release 0.4.0 took writes out of the binary log](bugs/fixed/replication/stored-global-sql-log-bin.md)
 - [Texts with a UTC offset, and constraints, were evaluated in another time zone](bugs/fixed/replication/texts-and-constraints-lack-time-zone.md)
 - [A stale disk image served with a part of a job's batch](bugs/fixed/replication/unreported-job-batch-is-cut.md)
 - [A solo leaf chose a witness in its own failure domain](bugs/fixed/replication/witness-in-own-domain.md)

@@ -14,5 +14,6 @@
 definitions. A MySQL replica has the same gap. A transaction's engine is inferred from the tables that it writes. A refusal
 would stop every channel with an `ENUM` under MySQL's default settings.
 
-**Test.** `test_table_that_was_created_with_another_order_stops_the_channel` in
-`tests/cluster/binary_log/test_channel_differences.py` is expected to fail.
+**Tests.** `test_table_that_was_created_with_another_order_stops_the_channel` in
+`tests/cluster/binary_log/test_channel_differences.py` and `test_channel_keeps_the_rows_of_a_myisam_child` in
+`tests/cluster/binary_log/test_known_differences.py` are expected to fail.
