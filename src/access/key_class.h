@@ -31,6 +31,18 @@ inline KeyClass ClassifyKey(std::string_view key) {
   return key.starts_with(kLoadKeyPrefix) ? KeyClass::kBulk : KeyClass::kOrdinary;
 }
 
+// Returns whether `key` has only a storage id, like that of a sequence allocator or of the outcome
+// of a load.
+inline bool IsStorageIdKey(std::string_view key) { return key.size() == sizeof(uint32_t); }
+
+// Returns whether `key` is that of a changed row in the log of a materialized view: a storage id,
+// the section and a timestamp. See docs/internals/materialized-views.md.
+inline bool IsViewLogKey(std::string_view key) {
+  constexpr char kChangeSection = 4;
+  return key.size() == sizeof(uint32_t) + 1 + sizeof(uint64_t) &&
+         key[sizeof(uint32_t)] == kChangeSection;
+}
+
 }  // namespace twinleaf::access
 
 #endif  // TWINLEAF_ACCESS_KEY_CLASS_H_

@@ -3,23 +3,36 @@
 #include <algorithm>
 #include <string>
 
+#include "catalog/catalog.h"
 #include "tests/simulation/aggregator/cluster_fixture.h"
 #include "topology/partition_rules.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
-using FullDiskTest = ClusterFixture;
+class FullDiskTest : public ClusterFixture {
+ protected:
+  void UseHalfOfEachReserve() {
+    for (simulation::SimulatedNode* leaf : cluster_->leaves()) {
+      leaf->disk().SetNearlyFull(true);
+      leaf->disk().SetReserveLow(true);
+    }
+  }
+
+  // Returns the result of a load of 320 rows into `t`, which is large enough for a job.
+  std::string LoadLargeFile() {
+    std::string file;
+    for (int id = 1; id <= 320; ++id) file += fmt::format("{}\t{:x>60000}\n", id, "");
+    client_->SetLocalFile(file);
+    return Query("LOAD DATA LOCAL INFILE 'rows' INTO TABLE t");
+  }
+};
 
 TEST_F(FullDiskTest, LargeLoadFailsBeforeItTakesTheReserve) {
   StartSqlCluster({});
   Execute("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMTEXT)");
-  std::string file;
-  for (int id = 1; id <= 320; ++id) file += fmt::format("{}\t{:x>60000}\n", id, "");
-  client_->SetLocalFile(file);
   cluster_->GetLeaf(0).disk().SetNearlyFull(true);
-  EXPECT_THAT(Query("LOAD DATA LOCAL INFILE 'rows' INTO TABLE t"),
-              testing::StartsWith("ERROR 1030: No space left on device"));
+  EXPECT_THAT(LoadLargeFile(), testing::StartsWith("ERROR 1030: No space left on device"));
   Execute("INSERT INTO t VALUES (1, '')");
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "1");
 }
@@ -61,10 +74,7 @@ TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveOnlyDeletes) {
     Execute(fmt::format("CREATE TABLE {} (id INT PRIMARY KEY, a INT, KEY (a))", table));
     Execute(fmt::format("INSERT INTO {} VALUES (1, 1), (2, 2)", table));
   }
-  for (simulation::SimulatedNode* leaf : cluster_->leaves()) {
-    leaf->disk().SetNearlyFull(true);
-    leaf->disk().SetReserveLow(true);
-  }
+  UseHalfOfEachReserve();
   for (const char* sql : {"INSERT INTO t VALUES (3, 3)", "UPDATE t SET a = 5"})
     EXPECT_THAT(Query(sql), testing::StartsWith("ERROR 1213: No space left on device"));
   Execute("DELETE FROM t WHERE id = 1");
@@ -73,6 +83,43 @@ TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveOnlyDeletes) {
   EXPECT_EQ(Query("SELECT a FROM t"), "2");
   for (simulation::SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetReserveLow(false);
   Execute("INSERT INTO t VALUES (3, 3)");
+}
+
+TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveLogsSchemaChanges) {
+  StartSqlCluster({});
+  Execute("SET GLOBAL log_bin = ON");
+  Execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)");
+  Execute("INSERT INTO t VALUES (1), (2)");
+  UseHalfOfEachReserve();
+  Execute("TRUNCATE t");
+  EXPECT_THAT(Query("INSERT INTO t VALUES (NULL)"),
+              testing::StartsWith("ERROR 1213: No space left on device"));
+  Execute("DROP TABLE t");
+}
+
+TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveDeletesRowsOfAMaterializedView) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a INT)");
+  Execute("CREATE MATERIALIZED VIEW v AS SELECT SUM(a) AS total FROM t");
+  Execute("INSERT INTO t VALUES (1, 1), (2, 2), (3, 4), (4, 8)");
+  UseHalfOfEachReserve();
+  Execute("DELETE FROM t WHERE id = 1");
+  Execute("DELETE FROM t WHERE id < 4");
+  for (const char* sql : {"INSERT INTO t VALUES (5, 5)", "UPDATE t SET a = a + 1 WHERE id = 4"})
+    EXPECT_THAT(Query(sql), testing::StartsWith("ERROR 1213: No space left on device"));
+  EXPECT_EQ(Query("SELECT total FROM v"), "8");
+}
+
+TEST_F(FullDiskTest, LoadEndsIfHalfOfTheReserveIsUsedBeforeItsCommit) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMTEXT)");
+  cluster_->AddMapListener([this](const topology::ClusterMap& map) {
+    if (!catalog::Catalog::Decode(map.state().catalog()).value()->table_locks().empty())
+      UseHalfOfEachReserve();
+  });
+  EXPECT_EQ(LoadLargeFile(), "OK 320");
+  EXPECT_TRUE(cluster_->GetLeaf(0).disk().is_reserve_low());
+  Execute("DROP TABLE t");
 }
 
 TEST_F(FullDiskTest, LeafWithoutHalfOfItsReserveHandsOverAndDoesNotCatchUp) {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <memory>
 
+#include "access/key_class.h"
 #include "base/errors.h"
+#include "topology/change_log_state.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -13,6 +15,26 @@ namespace {
 constexpr uint64_t kClaimFactor = 2;
 constexpr uint64_t kMaxUnclaimedSize = uint64_t{2} << 20;
 
+// Returns whether `branch` stores more than what a deletion, or the end of a job, has to record.
+bool AddsData(const BranchPointer& branch) {
+  if (branch->is_staged || branch->value_size == 0) return false;
+  if (branch->spilled_runs != nullptr) return true;
+  if (branch->writes == nullptr) return false;
+  bool has_deletion = false;
+  bool has_view_log_entry = false;
+  for (const auto& [key, value] : *branch->writes) {
+    if (!value) {
+      has_deletion = true;
+    } else if (access::IsViewLogKey(key)) {
+      has_view_log_entry = true;
+    } else if (!access::IsStorageIdKey(key) && !key.starts_with(topology::kChangeLogKeyPrefix)) {
+      return true;
+    }
+  }
+  // An increment also has such an entry.
+  return has_view_log_entry && !has_deletion;
+}
+
 }  // namespace
 
 Status AdmitCommit(ShardState& shard, std::span<const BranchPointer> branches) {
@@ -21,7 +43,10 @@ Status AdmitCommit(ShardState& shard, std::span<const BranchPointer> branches) {
     value_size += branch->is_staged ? 0 : branch->value_size;
   if (value_size <= std::min<uint64_t>(shard.options.max_unstaged_size, kMaxUnclaimedSize))
       [[likely]] {
-    if (value_size == 0 || !shard.store->IsDiskReserveLow()) return OkStatus();
+    if (value_size == 0 || !shard.store->IsDiskReserveLow() ||
+        std::ranges::none_of(branches, AddsData)) {
+      return OkStatus();
+    }
     // The master now lets a partner with space take over.
     return MakeError(errors::kRetryable,
                      "No space left on device: the leaf of partition {} accepts only deletions",
