@@ -36,12 +36,13 @@ struct Change {
   std::string violation_query = "SELECT 1 FROM t WHERE FALSE";
   std::string table_kind = "TABLE";
   bool hides_key = false;
+  bool has_auto_global_indexes = true;
 };
 
 class Scenario {
  public:
   Scenario(const Change& change, uint64_t seed) : change_(change), random_(seed) {
-    database_.EnableAutoGlobalIndexes();
+    if (change.has_auto_global_indexes) database_.EnableAutoGlobalIndexes();
     Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
     Execute(
         "INSERT INTO parent SELECT * FROM (WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + "
@@ -135,9 +136,9 @@ class Scenario {
     const catalog::TablePointer table = database_.catalog()->FindTable("test", "t");
     const int hidden_count = change_.hides_key && database_.GetJobOutcome().ok() ? 1 : 0;
     EXPECT_EQ(std::ranges::count(table->columns, true, &catalog::Column::is_hidden), hidden_count);
-    // Each foreign key has a lookup index.
+    // Under auto_global_indexes, each foreign key has a lookup index.
     EXPECT_EQ(std::ranges::count(table->indexes, true, &catalog::Index::is_hidden),
-              hidden_count + std::ssize(table->foreign_keys));
+              hidden_count + change_.has_auto_global_indexes * std::ssize(table->foreign_keys));
     if (database_.GetJobOutcome().ok()) {
       EXPECT_THAT(Execute(change_.violation_query), ElementsAre());
     }
@@ -190,6 +191,9 @@ INSTANTIATE_TEST_SUITE_P(
         {"ALTER TABLE t ADD CHECK (a < 190)", "SELECT 1 FROM t WHERE a >= 190"},
         {"ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)",
          "SELECT 1 FROM t WHERE a >= 190"},
+        {.statement = "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)",
+         .violation_query = "SELECT 1 FROM t WHERE a >= 190",
+         .has_auto_global_indexes = false},
     }));
 
 TEST(SchemaJobTest, DropAndTruncateDeleteTheStoredEntries) {
