@@ -33,6 +33,8 @@ struct ReportedBranch {
   enum class Outcome : uint8_t {
     // It is committed here, and FORCE has removed its parts in `other_partitions`.
     kCut,
+    // Like kCut, but the logs of `other_partitions` no longer show whether they have their parts.
+    kPossiblyCut,
     // It is rolled back here, and `other_partitions` no longer know whether they have committed it.
     kRolledBackInDoubt,
     // It is committed everywhere, and no node knows whether its client was told the opposite.
@@ -48,6 +50,8 @@ struct ReportedBranch {
     bool is_increment = false;
   };
 
+  bool IsCut() const { return outcome == Outcome::kCut || outcome == Outcome::kPossiblyCut; }
+
   Outcome outcome = Outcome::kCut;
   std::string transaction_id;
   WallTime commit_time;
@@ -56,6 +60,11 @@ struct ReportedBranch {
   std::vector<Write> writes;
   // By table, the lowest version that a cut branch has used. Empty from a leaf of release 0.4.0.
   std::map<TableId, uint64_t> table_versions;
+  // A large branch arrives in consecutive fragments, whose bounds can differ if it is repeated.
+  // Each has the number of writes in the earlier ones.
+  std::optional<uint64_t> first_write_index;
+  // Some fragment of this cut branch has a key with RecoveryScope::key_change_prefix.
+  bool has_key_changes = false;
 };
 
 struct RecoveryScope {
@@ -65,6 +74,7 @@ struct RecoveryScope {
   std::vector<PartitionId> available_partitions;
   // Sorted, and none starts with another. Only the writes of such keys are reported.
   std::vector<std::string> key_prefixes;
+  std::string key_change_prefix;  // One of them.
   // Stores branches durably. It can get a branch repeatedly.
   std::function<Status(std::vector<ReportedBranch>)> report_branches;
   // Gets each table that keeps rows of a load which a forced partition may have lost.

@@ -11,6 +11,7 @@
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/standby_statement.h"
 #include "base/errors.h"
+#include "ddl/recovery/data_loss_report.h"
 #include "io/await_callback.h"
 #include "topology/change_log_state.h"
 #include "topology/placement.h"
@@ -175,6 +176,12 @@ void AddRepairWarnings(uint64_t map_version, Session& session) {
        session.thread().control().GetMap()->state().events()) {
     if (event.map_version() <= map_version || event.kind() != "repair_warning") continue;
     session.evaluation().warnings.Add(MakeErrorFromText(errors::kInternal, event.detail()));
+  }
+  if (session.thread().control().GetMap()->state().catalog().entries().contains(
+          ddl::kOpenDataLossReportKey)) {
+    session.evaluation().warnings.Add(
+        MakeError(errors::kInternal,
+                  "information_schema.DATA_LOSS is incomplete until all partitions serve"));
   }
 }
 

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "ddl/recovery/reported_rows.h"
+#include "execution/recovery/key_change_record.h"
 #include "topology/partition_rules.h"
 #include "types/key_encoding.h"
 
@@ -209,13 +210,15 @@ StatusOr<access::RecoveryScope> DataLossReporter::MakeScope() {
       tables_, ReportedTables::Create(*snapshot, reference_partition, resources_.environment));
   // The repair makes indexes consistent, so only rows can remain in part.
   scope.key_prefixes = tables_.ListKeyPrefixes();
+  scope.key_change_prefix = execution::MakeKeyChangePrefix();
   return scope;
 }
 
 Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branches) {
   // A cut branch can have only key change records, or a further copy of reference rows.
   const auto is_listed = [this](const ReportedBranch& branch) {
-    return branch.outcome != ReportedBranch::Outcome::kCut || tables_.HasChanges(branch);
+    return (!branch.IsCut() && branch.first_write_index.value_or(0) == 0) ||
+           tables_.HasChanges(branch);
   };
   if (std::ranges::none_of(branches, is_listed)) return OkStatus();
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer row_table, FindOrCreateRowTable());
@@ -226,20 +229,31 @@ Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branch
   bool has_in_doubt_branch = false;
   for (const ReportedBranch& branch : branches) {
     if (!is_listed(branch)) continue;
-    const bool is_cut = branch.outcome == ReportedBranch::Outcome::kCut;
+    const bool is_cut = branch.IsCut();
     has_in_doubt_branch |= !is_cut;
     // Above the limit, a repeated branch only raises the counts.
-    if (cut_row_count_ < kMaxCutRowCount &&
-        !branch_hashes_.insert(HashShardKey(branch.transaction_id) + branch.partition).second) {
-      continue;
+    uint64_t stored_count = 0;
+    if (cut_row_count_ < kMaxCutRowCount) {
+      uint64_t& count =
+          stored_write_counts_[HashShardKey(branch.transaction_id) + branch.partition];
+      const uint64_t end_index =
+          branch.first_write_index ? *branch.first_write_index + branch.writes.size() : UINT64_MAX;
+      stored_count = std::exchange(count, std::max(count, end_index));
+      if (stored_count == UINT64_MAX) continue;
     }
     const std::vector<ReportedChange> changes = tables_.ListChanges(branch);
     for (size_t index = 0; index < std::max<size_t>(changes.size(), 1); ++index) {
       const ReportedChange* change = changes.empty() ? nullptr : &changes[index];
+      // The row's key must not depend on the bounds of the fragments.
+      const uint64_t change_index =
+          branch.first_write_index && change != nullptr
+              ? *branch.first_write_index + (change->write - branch.writes.data())
+              : index;
+      if (change_index < stored_count) continue;
       ++row_counts_[{is_cut ? Finding::CUT_TRANSACTIONS : Finding::IN_DOUBT_TRANSACTIONS,
                      change == nullptr ? 0 : change->table->id}];
       if (is_cut && ++cut_row_count_ > kMaxCutRowCount) continue;
-      const execution::StoredEntry entry = encoder.EncodeRow(branch, index, change);
+      const execution::StoredEntry entry = encoder.EncodeRow(branch, change_index, change);
       batch->PutEntry(entry);
       batch_size += entry.value.size();
       if (batch_size < kMaxBatchSize) continue;

@@ -1,7 +1,7 @@
 #ifndef TWINLEAF_DDL_RECOVERY_DATA_LOSS_REPORTER_H_
 #define TWINLEAF_DDL_RECOVERY_DATA_LOSS_REPORTER_H_
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -69,8 +69,8 @@ class DataLossReporter {
   const topology::ClusterState& state_;
   catalog::CatalogPointer catalog_;  // That of `tables_`.
   ReportedTables tables_;
-  // Of the branches that this object has stored.
-  absl::flat_hash_set<uint64_t> branch_hashes_;
+  // By the hash of each branch that this object has stored. The maximum stands for a whole branch.
+  absl::flat_hash_map<uint64_t, uint64_t> stored_write_counts_;
   std::map<std::pair<Finding::Kind, TableId>, uint64_t> row_counts_;
   uint64_t cut_row_count_ = 0;
   std::set<TableId> loaded_table_ids_;

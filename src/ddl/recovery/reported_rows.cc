@@ -58,6 +58,7 @@ Table MakeRowTable(TableId id, std::string name) {
 }
 
 std::string_view GetOutcomeName(ReportedBranch::Outcome outcome, const ReportedChange* change) {
+  if (outcome == ReportedBranch::Outcome::kPossiblyCut) return "possibly_cut";
   if (outcome == ReportedBranch::Outcome::kCut) {
     // Every write of a reference table involves all partitions, and the repair restores it.
     return change != nullptr && change->table->is_reference ? "possibly_cut" : "cut";

@@ -128,8 +128,11 @@ std::vector<ReportedChange> ReportedTables::ListChanges(const ReportedBranch& br
     const RowIndex* index = FindIndex(branch.partition, write.key);
     if (index == nullptr) continue;
     TableHistory& history = *index->history;
-    const bool is_move = MayHaveChangedPartition(
-        record_keys, index->definition->GetPrimaryIndex().id, branch.partition, write.key);
+    // The records of a row can be in another fragment.
+    const bool is_move =
+        branch.has_key_changes ||
+        MayHaveChangedPartition(record_keys, index->definition->GetPrimaryIndex().id,
+                                branch.partition, write.key);
     changes.push_back({&write, history.table.get(), index->definition.get(),
                        history.DecodeRow(write.value), history.DecodeRow(write.previous_value),
                        index->WasPrimaryFor(branch) && !is_move, history.has_foreign_keys});

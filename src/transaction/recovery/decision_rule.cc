@@ -27,6 +27,8 @@ std::vector<PartitionId> TransactionAnswers::ListPartitionsWithGap() const {
 }
 
 Decision DecideTransaction(const TransactionAnswers& transaction) {
+  if (transaction.applied_timestamp)
+    return {Transaction::COMMITTED, *transaction.applied_timestamp};
   if (const auto timestamp = transaction.FindMaxTimestamp(Transaction::COMMITTED)) {
     return {Transaction::COMMITTED, *timestamp};
   }

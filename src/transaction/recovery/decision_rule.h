@@ -19,6 +19,7 @@ struct PartitionAnswer {
   bool has_unverified_tail = false;
   // The retained log is incomplete, so an absent transaction may have committed here.
   bool has_gap = true;
+  bool is_staged = false;  // See Transaction.
 };
 
 struct TransactionAnswers {
@@ -32,6 +33,8 @@ struct TransactionAnswers {
   bool are_participants_known = false;
   std::map<PartitionId, PartitionAnswer> answers;  // It lacks the unavailable partitions.
   std::optional<bool> is_withdrawn;                // See QueryWithdrawals().
+  // Set if the log of a prepared branch shows that it has begun to apply its rows.
+  std::optional<Timestamp> applied_timestamp;
 };
 
 struct Decision {

@@ -95,8 +95,10 @@ StatusOr<std::map<PartitionId, Timestamp>> ScanLogs(RecoveryClient& client,
                                                     std::span<const PartitionId> partition_ids,
                                                     const LogFilter& filter,
                                                     std::span<const std::string> key_prefixes,
-                                                    absl::FunctionRef<Status(const Reply&)> visit) {
+                                                    absl::FunctionRef<Status(const Reply&)> visit,
+                                                    const std::string& key_change_prefix) {
   Request prototype = MakeRequest(Request::START_LOG_SCAN, key_prefixes);
+  prototype.set_key_change_prefix(key_change_prefix);
   *prototype.mutable_filter() = filter;
   std::map<PartitionId, Timestamp> gaps;
   for (const PartitionId id : partition_ids) gaps[id] = kMaxTimestamp;

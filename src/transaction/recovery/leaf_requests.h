@@ -27,7 +27,8 @@ StatusOr<std::map<PartitionId, Timestamp>> ScanLogs(RecoveryClient& client,
                                                     std::span<const PartitionId> partition_ids,
                                                     const LogFilter& filter,
                                                     std::span<const std::string> key_prefixes,
-                                                    absl::FunctionRef<Status(const Reply&)> visit);
+                                                    absl::FunctionRef<Status(const Reply&)> visit,
+                                                    const std::string& key_change_prefix = "");
 
 }  // namespace twinleaf::transaction::recovery
 

@@ -28,9 +28,24 @@ Transaction DescribeOutcome(const Record& record) {
   return outcome;
 }
 
-void AddPreviousValues(const Record& commit, const Request& request, Transaction& outcome) {
+std::string_view GetLastKey(std::string_view batch) {
+  std::string_view key;
+  storage::VisitMutations(batch, [&](const storage::Mutation& mutation) { key = mutation.key; });
+  return key;
+}
+
+bool HasKeyWithPrefix(std::string_view batch, std::string_view prefix) {
+  bool has_key = false;
+  storage::VisitMutations(batch, [&](const storage::Mutation& mutation) {
+    has_key |= mutation.key.starts_with(prefix);
+  });
+  return has_key;
+}
+
+void AddPreviousValues(std::string_view before_images, const Request& request,
+                       Transaction& outcome) {
   Transaction images;
-  AddWrites(commit.before_images, request, images);
+  AddWrites(before_images, request, images);
   std::map<std::string_view, std::string_view> values;
   for (const Transaction::Write& image : images.writes()) {
     if (image.is_deletion() || image.has_value()) values.emplace(image.key(), image.value());
@@ -64,9 +79,10 @@ void AddIncrements(const Record& commit, const Request& request, const access::F
 
 }  // namespace
 
-OutcomeScan::OutcomeScan(replication::ReplicatedLog& log, Request request,
-                         access::FieldCodec field_codec)
-    : request_(std::move(request)), field_codec_(field_codec) {
+OutcomeScan::OutcomeScan(ShardState& shard, Request request)
+    : request_(std::move(request)),
+      field_codec_(shard.field_codec),
+      spiller_(&shard.environment, shard.options.staged_part_size) {
   const Timestamp start_timestamp = request_.filter().start_timestamp();
   for (const Id& id : request_.filter().ids()) ids_.insert(DecodeId(id));
   std::vector<PartitionId> partition_ids;
@@ -75,19 +91,24 @@ OutcomeScan::OutcomeScan(replication::ReplicatedLog& log, Request request,
     partition.results.set_id(entry.id());
     partition.decoder = std::make_unique<ChangeDecoder>(start_timestamp);
   }
-  reader_ = log.CreateReader(partition_ids, EstimateWallTime(start_timestamp) - kMaxClockSkew);
+  reader_ =
+      shard.log->CreateReader(partition_ids, EstimateWallTime(start_timestamp) - kMaxClockSkew);
 }
 
 bool OutcomeScan::ReadPage(Reply& page) {
   if (reader_ == nullptr) return false;
-  page.set_has_more_pages(true);
+  const auto has_more_pages = [this] { return has_more_records_ || !spilled_commits_.empty(); };
   page_size_ = 0;
-  for (int count = 0;
-       count < kMaxReadCountPerPage && page_size_ < kMaxPageSize && page.has_more_pages();
+  for (int count = 0; count < kMaxReadCountPerPage && page_size_ < kMaxPageSize && has_more_pages();
        ++count) {
-    page.set_has_more_pages(
-        reader_->ReadNextRecords([this](const auto& record) { AddRecord(record); }));
+    if (!spilled_commits_.empty()) {
+      if (!AddFragment().ok()) return false;
+      continue;
+    }
+    has_more_records_ = reader_->ReadNextRecords([this](const auto& record) { AddRecord(record); });
+    if (!SpillParts().ok()) return false;
   }
+  page.set_has_more_pages(has_more_pages());
   for (auto& [id, partition] : partitions_) {
     if (!page.has_more_pages() && !reader_->HasReachedEnd(id)) StartGap(partition);
     *page.add_partitions() = partition.results;
@@ -118,9 +139,15 @@ void OutcomeScan::AddRecord(const storage::CommittedRecord& stored) {
     *results.add_transactions() = DescribeOutcome(*record);
   }
   if (request_.filter().intervals().empty()) return;
-  const StatusOr<std::optional<Record>> change = partition.decoder->AddRecord(stored.batch);
+  // Only a scan that lists writes needs the parts of a large commit.
+  StatusOr<std::optional<Record>> change = *record;
+  if (!request_.key_prefixes().empty()) change = partition.decoder->AddRecord(stored.batch);
   if (!change.ok()) return StartGap(partition);
-  if (*change && (*change)->type == RecordType::kCommitPrepared) AddCommit(**change, results);
+  if (record->type == RecordType::kAppliedPart && !request_.key_change_prefix().empty() &&
+      HasKeyWithPrefix(record->rows, request_.key_change_prefix())) {
+    partition.key_change_ids.insert(record->transaction);
+  }
+  if (*change && (*change)->type == RecordType::kCommitPrepared) AddCommit(**change, partition);
   if (record->type == RecordType::kIngest && MayBeCut(DescribeOutcome(*record))) {
     for (const auto& table : record->tables) results.add_loaded_table_ids(table.table_id);
   }
@@ -132,20 +159,72 @@ bool OutcomeScan::MayBeCut(const Transaction& commit) const {
   });
 }
 
-void OutcomeScan::AddCommit(const Record& commit, PartitionEntry& results) {
+void OutcomeScan::AddCommit(Record commit, PartitionScan& partition) {
+  const bool has_key_changes = partition.key_change_ids.erase(commit.transaction) != 0;
+  ChangedRows batches;
+  if (commit.part_count != 0 && !request_.key_prefixes().empty()) {
+    batches = partition.decoder->TakeRows(commit);
+    commit.rows = batches.rows.last_chunk();
+    commit.before_images = batches.before_images.last_chunk();
+  }
   Transaction outcome = DescribeOutcome(commit);
   if (commit.participants.size() == 1 || !MayBeCut(outcome)) return;
-  AddWrites(commit.rows, request_, outcome);
-  AddPreviousValues(commit, request_, outcome);
-  AddIncrements(commit, request_, field_codec_, outcome);
-  if (outcome.writes().empty() && !request_.key_prefixes().empty()) return;
   for (const auto& table : commit.tables) {
     if (table.table_id == access::kUnloggedCommitId) continue;
     outcome.add_table_ids(table.table_id);
     outcome.add_table_versions(table.version);
   }
+  if (batches.rows.GetChunkCount() > 1 || batches.before_images.GetChunkCount() > 1) {
+    outcome.set_first_write_index(0);
+    outcome.set_has_key_changes(has_key_changes);
+    AddIncrements(commit, request_, field_codec_, outcome);
+    spilled_commits_.push_back({partition.results.id(), std::move(outcome), std::move(batches)});
+    return;
+  }
+  AddWrites(commit.rows, request_, outcome);
+  AddPreviousValues(commit.before_images, request_, outcome);
+  AddIncrements(commit, request_, field_codec_, outcome);
+  if (outcome.writes().empty() && !request_.key_prefixes().empty()) return;
   page_size_ += outcome.ByteSizeLong();
-  *results.add_transactions() = std::move(outcome);
+  *partition.results.add_transactions() = std::move(outcome);
+}
+
+Status OutcomeScan::SpillParts() {
+  if (request_.key_change_prefix().empty()) return OkStatus();
+  for (auto& [id, partition] : partitions_) {
+    if (partition.decoder->GetPartSize() < spiller_.threshold()) continue;
+    TL_RETURN_IF_ERROR(partition.decoder->SpillParts(spiller_));
+  }
+  return OkStatus();
+}
+
+Status OutcomeScan::AddFragment() {
+  SpilledCommit& commit = spilled_commits_.front();
+  std::string row_storage;
+  TL_ASSIGN_OR_RETURN(const std::string_view rows,
+                      commit.batches.rows.ReadChunk(commit.row_chunk_index++, &row_storage));
+  const std::string_view last_key = GetLastKey(rows);
+  const spill::ChunkBuffer& image_chunks = commit.batches.before_images;
+  while (commit.image_chunk_index < image_chunks.GetChunkCount() &&
+         GetLastKey(commit.images) < last_key) {
+    std::string storage;
+    TL_ASSIGN_OR_RETURN(const std::string_view chunk,
+                        image_chunks.ReadChunk(commit.image_chunk_index++, &storage));
+    commit.images += chunk;
+  }
+  std::string images;
+  storage::VisitMutations(std::exchange(commit.images, {}), [&](const storage::Mutation& image) {
+    storage::AppendMutation(image, image.key <= last_key ? &images : &commit.images);
+  });
+  Transaction& fragment = *partitions_.at(commit.partition).results.add_transactions();
+  fragment = commit.next_fragment;
+  AddWrites(rows, request_, fragment);
+  AddPreviousValues(images, request_, fragment);
+  page_size_ += fragment.ByteSizeLong();
+  commit.next_fragment.clear_writes();
+  commit.next_fragment.set_first_write_index(fragment.first_write_index() + fragment.writes_size());
+  if (commit.row_chunk_index == commit.batches.rows.GetChunkCount()) spilled_commits_.pop_front();
+  return OkStatus();
 }
 
 }  // namespace twinleaf::transaction::recovery

@@ -44,6 +44,9 @@ ReportedBranch MakeReportedBranch(ReportedBranch::Outcome outcome, PartitionId p
        ++i) {
     branch.table_versions[transaction.table_ids(i)] = transaction.table_versions(i);
   }
+  if (transaction.has_first_write_index())
+    branch.first_write_index = transaction.first_write_index();
+  branch.has_key_changes = transaction.has_key_changes();
   return branch;
 }
 
@@ -121,11 +124,18 @@ class DecisionRound {
     VisitTransactions(reply, [this](PartitionId partition, const Transaction& answer) {
       const auto transaction = transactions_.find(DecodeId(answer.id()));
       if (transaction == transactions_.end()) return;
+      PartitionAnswer& stored = transaction->second.answers[partition];
+      if (stored.state == Transaction::PREPARED) {
+        if (answer.state() != Transaction::COMMITTED) return;
+        transaction->second.applied_timestamp = answer.timestamp();
+        return;
+      }
       const bool is_forced =
           std::ranges::count(scope_.intervals, partition, &access::LostInterval::partition) != 0;
-      transaction->second.answers[partition] = {
+      stored = {
           answer.state(), answer.timestamp(), is_forced,
           is_forced && client_.control().GetMap()->GetPartition(partition).has_unverified_tail()};
+      stored.is_staged = answer.is_staged();
     });
   }
 
@@ -157,14 +167,22 @@ class DecisionRound {
     for (const auto& [id, transaction] : transactions_) {
       const auto timestamp = transaction.FindMaxTimestamp(Transaction::PREPARED);
       const Decision decision = DecideTransaction(transaction);
-      if (!timestamp || (decision.state != Transaction::PREPARED && !decision.is_in_doubt))
+      if (!timestamp || (decision.state == Transaction::COMMITTED && !decision.is_in_doubt))
         continue;
+      std::vector<PartitionId> searched_ids;
+      if (decision.state == Transaction::PREPARED || decision.is_in_doubt) {
+        searched_ids = transaction.ListPartitionsWithGap();
+      }
+      // A new primary recovers a branch as prepared, although it has applied some of its rows.
+      for (const auto& [partition, answer] : transaction.answers) {
+        if (answer.state == Transaction::PREPARED && answer.is_staged)
+          searched_ids.push_back(partition);
+      }
+      if (searched_ids.empty()) continue;
       min_commit_timestamps[id] = *timestamp;
       *filter.add_ids() = EncodeId(id);
       filter.set_start_timestamp(std::min(filter.start_timestamp(), *timestamp - 1));
-      for (const PartitionId partition : transaction.ListPartitionsWithGap()) {
-        partition_ids.insert(partition);
-      }
+      partition_ids.insert(searched_ids.begin(), searched_ids.end());
     }
     const auto add_page = [this](const Reply& page) {
       AddAnswers(page);
@@ -175,7 +193,7 @@ class DecisionRound {
                                  filter, {}, add_page));
     for (const auto& [id, timestamp] : min_commit_timestamps) {
       for (auto& [partition, answer] : transactions_[id].answers) {
-        answer.has_gap = gaps[partition] >= timestamp;
+        if (partition_ids.contains(partition)) answer.has_gap = gaps[partition] >= timestamp;
       }
     }
     return OkStatus();
@@ -210,17 +228,26 @@ class DecisionRound {
     if (!decision.is_in_doubt) return OkStatus();
     PartitionEntries entries;
     AddBranches(id, transaction, decision, entries);
-    TL_ASSIGN_OR_RETURN(const Reply reply, AskPrimaries(client_, Request::FREEZE_BRANCHES,
-                                                        std::move(entries), scope_.key_prefixes));
     const auto outcome = decision.state == Transaction::COMMITTED
                              ? ReportedBranch::Outcome::kCommittedInDoubt
                              : ReportedBranch::Outcome::kRolledBackInDoubt;
-    std::vector<ReportedBranch> branches;
-    VisitTransactions(reply, [&](PartitionId partition, const Transaction& branch) {
-      branches.push_back(
-          MakeReportedBranch(outcome, partition, branch, transaction.ListPartitionsWithGap()));
-    });
-    return scope_.report_branches(std::move(branches));
+    while (!entries.empty()) {
+      TL_ASSIGN_OR_RETURN(const Reply reply,
+                          AskPrimaries(client_, Request::FREEZE_BRANCHES,
+                                       std::exchange(entries, {}), scope_.key_prefixes));
+      std::vector<ReportedBranch> branches;
+      VisitTransactions(reply, [&](PartitionId partition, const Transaction& branch) {
+        branches.push_back(
+            MakeReportedBranch(outcome, partition, branch, transaction.ListPartitionsWithGap()));
+        if (branch.next_key().empty()) return;
+        Transaction& next = *entries[partition].add_transactions();
+        *next.mutable_id() = branch.id();
+        next.set_next_key(branch.next_key());
+        next.set_first_write_index(branch.first_write_index() + branch.writes_size());
+      });
+      TL_RETURN_IF_ERROR(scope_.report_branches(std::move(branches)));
+    }
+    return OkStatus();
   }
 
   Status EndBranches() {
@@ -327,7 +354,15 @@ StatusOr<std::vector<PartitionId>> RecoveryCoordinator::ReportCutTransactions(
     });
     return OkStatus();
   };
-  TL_RETURN_IF_ERROR(ScanLogs(client_, forced_ids, filter, {}, add_surviving_branches).status());
+  // By forced partition, a bound on the commits that it has, and that its log no longer shows.
+  TL_ASSIGN_OR_RETURN(auto unread_timestamps,
+                      ScanLogs(client_, forced_ids, filter, {}, add_surviving_branches));
+  TL_ASSIGN_OR_RETURN(const Reply forced, ListBranches(client_, forced_ids));
+  for (const PartitionEntry& entry : forced.partitions()) {
+    if (!entry.interval().has_max_surviving_timestamp()) continue;
+    Timestamp& timestamp = unread_timestamps[entry.id()];
+    timestamp = std::min(timestamp, entry.interval().max_surviving_timestamp());
+  }
   TL_ASSIGN_OR_RETURN(const auto forced_participants,
                       FindForcedParticipants(client_, scope.available_partitions, filter));
 
@@ -339,6 +374,7 @@ StatusOr<std::vector<PartitionId>> RecoveryCoordinator::ReportCutTransactions(
     VisitTransactions(page, [&](PartitionId partition, const Transaction& commit) {
       const auto participants = forced_participants.find(DecodeId(commit.id()));
       std::set<PartitionId> lost_ids;
+      auto outcome = ReportedBranch::Outcome::kPossiblyCut;
       for (const LostInterval& interval : filter.intervals()) {
         if (participants != forced_participants.end() &&
             !participants->second.contains(interval.partition_id())) {
@@ -347,16 +383,19 @@ StatusOr<std::vector<PartitionId>> RecoveryCoordinator::ReportCutTransactions(
         if (MayContainCommit(interval, commit) &&
             !surviving_branches.contains({interval.partition_id(), DecodeId(commit.id())})) {
           lost_ids.insert(interval.partition_id());
+          if (commit.timestamp() > unread_timestamps[interval.partition_id()])
+            outcome = ReportedBranch::Outcome::kCut;
         }
       }
       if (lost_ids.empty()) return;
-      branches.push_back(MakeReportedBranch(ReportedBranch::Outcome::kCut, partition, commit,
-                                            {lost_ids.begin(), lost_ids.end()}));
+      branches.push_back(
+          MakeReportedBranch(outcome, partition, commit, {lost_ids.begin(), lost_ids.end()}));
     });
     return branches.empty() ? OkStatus() : scope.report_branches(std::move(branches));
   };
-  TL_ASSIGN_OR_RETURN(const auto gaps, ScanLogs(client_, scope.available_partitions, filter,
-                                                scope.key_prefixes, report_page));
+  TL_ASSIGN_OR_RETURN(const auto gaps,
+                      ScanLogs(client_, scope.available_partitions, filter, scope.key_prefixes,
+                               report_page, scope.key_change_prefix));
   std::vector<PartitionId> ids_with_gap;
   ids_with_gap.reserve(gaps.size());
   for (const auto& [id, timestamp] : gaps) ids_with_gap.push_back(id);

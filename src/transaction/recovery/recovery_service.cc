@@ -1,9 +1,11 @@
 #include "transaction/recovery/recovery_service.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 #include <vector>
 
+#include "storage/write_batch.h"
 #include "transaction/participant/spill/spilled_runs.h"
 
 namespace twinleaf::transaction::recovery {
@@ -22,6 +24,7 @@ Transaction DescribeBranch(const Branch& branch) {
   transaction.mutable_participant_ids()->Add(branch.participants.partitions.begin(),
                                              branch.participants.partitions.end());
   transaction.set_is_frozen(branch.is_frozen);
+  transaction.set_is_staged(branch.is_staged);
   return transaction;
 }
 
@@ -96,6 +99,7 @@ void RecoveryService::HandlePrimaryStarted(Partition& partition) {
     }
     if (placement.has_lost_diverged_copy()) interval.clear_begin_timestamp();
     interval.set_loss_epoch(placement.loss_epoch());
+    interval.set_max_surviving_timestamp(partition.limits().inherited_ceiling());
     for (const BranchPointer& branch : shard_->branches.ListPartition(partition)) {
       branch->is_frozen = IsUndecided(branch);
     }
@@ -128,11 +132,65 @@ bool RecoveryService::ExecuteRequest(const Request& request, Reply& reply) {
 bool RecoveryService::ScanLog(const Request& request, Reply& reply) {
   std::unique_ptr<OutcomeScan> scan = std::move(suspended_scan_);
   if (request.kind() == Request::START_LOG_SCAN) {
-    scan = std::make_unique<OutcomeScan>(*shard_->log, request, shard_->field_codec);
+    if (!WaitForCommitRecords(request)) return false;
+    scan = std::make_unique<OutcomeScan>(*shard_, request);
   }
   if (scan == nullptr || scan->id() != request.scan_id() || !scan->ReadPage(reply)) return false;
   if (reply.has_more_pages()) suspended_scan_ = std::move(scan);
   return true;
+}
+
+bool RecoveryService::WaitForCommitRecords(const Request& request) {
+  constexpr Duration kTimeout = std::chrono::seconds(10);
+  Timestamp end_timestamp = 0;
+  for (const LostInterval& interval : request.filter().intervals()) {
+    end_timestamp = std::max(end_timestamp, interval.end_timestamp());
+  }
+  const auto lacks_record = [end_timestamp](const BranchPointer& branch) {
+    return branch->is_prepared() && branch->is_decided() && !branch->has_ended() &&
+           branch->prepare_timestamp <= end_timestamp;
+  };
+  const io::Clock& clock = *shard_->environment.clock;
+  const MonotonicTime deadline = clock.GetMonotonicTime() + kTimeout;
+  for (const PartitionEntry& entry : request.partitions()) {
+    const std::shared_ptr<Partition> partition = shard_->FindPartition(entry.id());
+    if (partition == nullptr || end_timestamp == 0) continue;
+    while (std::ranges::any_of(shard_->branches.ListPartition(*partition), lacks_record)) {
+      if (clock.GetMonotonicTime() > deadline) return false;
+      io::SleepFiber(kTickPeriod);
+    }
+    if (!partition->pipeline().WaitUntilCommittedUnderLease(partition->pipeline().last_lsn())) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void RecoveryService::AddBranchWrites(const Branch& branch, const Request& request,
+                                      const Transaction& position, Transaction& answer) {
+  if (request.key_prefixes().empty()) return;
+  const std::shared_ptr<const WriteSet> write_set = branch.write_set;
+  if (position.next_key().empty()) {
+    // An increment has no row image before its commit.
+    AddWrites(write_set->batch(), request, answer);
+    const int row_count = answer.writes_size();
+    AddWrites(write_set->increments, request, answer);
+    for (int index = row_count; index < answer.writes_size(); ++index) {
+      answer.mutable_writes(index)->clear_value();
+    }
+  }
+  if (write_set->spilled_runs == nullptr) return;
+  answer.set_first_write_index(position.first_write_index());
+  io::RunOnWorker(*shard_->environment.workers, [&] {
+    SpilledWriteReader reader(write_set->spilled_runs, shard_->options.max_unstaged_size / 4,
+                              position.next_key());
+    // The decision must not depend on the rows of a damaged disk.
+    const std::string batch = reader.ReadBatch().value_or("");
+    AddWrites(batch, request, answer);
+    std::string_view last_key;
+    storage::VisitMutations(batch, [&](const storage::Mutation& write) { last_key = write.key; });
+    if (!batch.empty()) answer.set_next_key(std::string(last_key) + '\0');
+  });
 }
 
 bool RecoveryService::ExecuteOnPartition(const Request& request, const PartitionEntry& input,
@@ -168,7 +226,10 @@ bool RecoveryService::StoreInterval(const LostInterval& interval, Partition& par
   const Timestamp end_timestamp = interval.end_timestamp();
   if (end_timestamp > kMaxTimestamp) return false;
   if (stored.is_resolved() || interval.loss_epoch() != stored.loss_epoch()) return true;
-  stored = interval;
+  const LostInterval previous = std::exchange(stored, interval);
+  if (previous.has_max_surviving_timestamp()) {
+    stored.set_max_surviving_timestamp(previous.max_surviving_timestamp());
+  }
   // Later commits lie outside the interval, and earlier unknown ones have an unknown outcome.
   shard_->clock.ObserveTimestamp(end_timestamp);
   std::string metadata;
@@ -196,19 +257,8 @@ bool RecoveryService::FreezeBranches(const Request& request, const PartitionEntr
         IsUndecided(branch)) {
       branch->is_frozen = true;
       answer = DescribeBranch(*branch);
-      AddWrites(branch->write_set->batch(), request, answer);
-      if (const auto& runs = branch->write_set->spilled_runs) {
-        // The answer is one message, so it lists only the first rows of such a transaction.
-        constexpr size_t kMaxListedSize = size_t{8} << 20;
-        AddWrites(SpilledWriteReader(runs, kMaxListedSize).ReadBatch().value_or(""), request,
-                  answer);
-      }
-      // An increment has no row image before its commit.
-      const int row_count = answer.writes_size();
-      AddWrites(branch->write_set->increments, request, answer);
-      for (int index = row_count; index < answer.writes_size(); ++index) {
-        answer.mutable_writes(index)->clear_value();
-      }
+      AddBranchWrites(*branch, request, transaction, answer);
+      if (!partition.is_writable()) return false;
       continue;
     }
     const ResolveReply outcome = QueryOutcome(partition, id);
@@ -221,11 +271,19 @@ bool RecoveryService::FreezeBranches(const Request& request, const PartitionEntr
   return is_complete;
 }
 
-bool RecoveryService::EndBranch(const Transaction& decision, const Partition& partition) {
+bool RecoveryService::EndBranch(const Transaction& decision, Partition& partition) {
   const BranchPointer branch = shard_->branches.FindBranch(DecodeId(decision.id()), partition.id());
   if (branch == nullptr) return true;
-  if (decision.timestamp() > kMaxTimestamp || !std::exchange(branch->is_frozen, false))
+  if (decision.timestamp() > kMaxTimestamp || !branch->is_frozen || !partition.is_writable()) {
     return false;
+  }
+  if (LostInterval& interval = intervals_[partition.id()];
+      interval.has_max_surviving_timestamp() &&
+      decision.timestamp() > interval.max_surviving_timestamp()) {
+    interval.set_max_surviving_timestamp(decision.timestamp());
+    LogState(partition, 0);
+  }
+  branch->is_frozen = false;
   decision.state() == Transaction::COMMITTED
       ? finalizer_->CommitPrepared(branch, decision.timestamp())
       : finalizer_->AbortBranch(branch);

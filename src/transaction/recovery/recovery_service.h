@@ -29,13 +29,18 @@ class RecoveryService {
   // These run on a fiber, and return false if the master has to try again.
   bool ExecuteRequest(const Request& request, Reply& reply);
   bool ScanLog(const Request& request, Reply& reply);
+  // A large branch logs its commit record only after its rows. Waits for those that may be cut.
+  bool WaitForCommitRecords(const Request& request);
   bool ExecuteOnPartition(const Request& request, const PartitionEntry& input, Partition& partition,
                           PartitionEntry& output);
   bool StoreInterval(const LostInterval& interval, Partition& partition);
   bool FreezeBranches(const Request& request, const PartitionEntry& input, Partition& partition,
                       PartitionEntry& output);
-  bool EndBranch(const Transaction& decision, const Partition& partition);
+  bool EndBranch(const Transaction& decision, Partition& partition);
 
+  // Adds the writes of the prepared `branch`, or the fragment of them that `position` names.
+  void AddBranchWrites(const Branch& branch, const Request& request, const Transaction& position,
+                       Transaction& answer);
   // Returns the state of a transaction without a prepared branch, which can then never get one.
   ResolveReply QueryOutcome(Partition& partition, TransactionId id);
   void UpdateWithheldTimestamp(Partition& partition);

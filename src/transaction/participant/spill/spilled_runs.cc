@@ -211,7 +211,8 @@ StatusOr<bool> SpilledRuns::HasConflictingLock(const KeyRange& range, access::Lo
 
 StatusOr<std::string> SpilledWriteReader::ReadBatch() {
   using Kind = storage::Mutation::Kind;
-  if (writes_ == nullptr) writes_ = runs_->MergeRuns(RunKind::kWrites, /*keeps_history=*/false);
+  if (writes_ == nullptr)
+    writes_ = runs_->ScanWrites(range_, ScanDirection::kForward, IoMode::kBlocking);
   std::string batch;
   while (batch.size() <= batch_size_ && writes_->Next()) {
     if (writes_->value().empty()) continue;

@@ -93,8 +93,9 @@ class SpilledRuns {
 // Returns the final writes of SpilledRuns as batches of mutations, in key order.
 class SpilledWriteReader {
  public:
-  SpilledWriteReader(std::shared_ptr<const SpilledRuns> runs, size_t batch_size)
-      : runs_(std::move(runs)), batch_size_(batch_size) {}
+  SpilledWriteReader(std::shared_ptr<const SpilledRuns> runs, size_t batch_size,
+                     std::string first_key = "")
+      : runs_(std::move(runs)), batch_size_(batch_size), range_{std::move(first_key), ""} {}
 
   // Blocks. The batch is empty at the end.
   StatusOr<std::string> ReadBatch();
@@ -102,6 +103,7 @@ class SpilledWriteReader {
  private:
   std::shared_ptr<const SpilledRuns> runs_;
   size_t batch_size_;
+  KeyRange range_;
   std::unique_ptr<Cursor> writes_;
 };
 
