@@ -430,20 +430,24 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An outage or FORCE left storage that nothing deleted](bugs/fixed/recovery/force-leaks-storage.md)
 - [FORCE left indexes and reference tables inconsistent](bugs/fixed/recovery/force-leaves-inconsistent-tables.md)
 - [FORCE left stale generated values](bugs/fixed/recovery/force-left-stale-generated-values.md)
+- [`FORCE` listed whole transactions as cut once the forced copy had lost its log](bugs/fixed/recovery/force-lists-whole-commits-after-log-loss.md)
 - [FORCE listed a whole commit of over 64 partitions as cut](bugs/fixed/recovery/force-lists-whole-wide-commit-as-cut.md)
 - [FORCE lost or doubled rows whose key was updated](bugs/fixed/recovery/force-loses-moved-rows.md)
 - [FORCE destroyed rows from before an ALTER TABLE](bugs/fixed/recovery/force-loses-older-rows.md)
+- [The report of `FORCE` omitted a large commit that the survivors were still applying](bugs/fixed/recovery/force-misses-commit-in-progress.md)
 - [A second FORCE lost the rows that the first repair had restored](bugs/fixed/recovery/force-of-unrepaired-copy.md)
 - [FORCE of an old disk rolls back part of an earlier commit](bugs/fixed/recovery/force-old-disk-splits-commit.md)
 - [FORCE preferred an emptied copy to the stale partner](bugs/fixed/recovery/force-prefers-emptied-copy.md)
 - [FORCE promoted an empty spare](bugs/fixed/recovery/force-promotes-empty-spare.md)
 - [DETACH LEAF and ATTACH LEAF with FORCE failed once a spare had replaced the leaf](bugs/fixed/recovery/force-refuses-replaced-leaf.md)
 - [FORCE with complete logs revived deleted rows, and stored rows twice](bugs/fixed/recovery/force-repeats-complete-key-change.md)
+- [`FORCE` reported each large branch in one message](bugs/fixed/recovery/force-reports-large-branch-in-one-message.md)
 - [FORCE restored a moved row with values that were never committed](bugs/fixed/recovery/force-restores-uncommitted-values.md)
 - [FORCE silently committed a refused write from stale disk images](bugs/fixed/recovery/force-revives-refused-write-after-stale-images.md)
 - [FORCE committed a write that had got error 1213](bugs/fixed/recovery/force-revives-refused-write.md)
 - [FORCE revived rows that were deleted after a change of the primary key](bugs/fixed/recovery/force-revives-rows-deleted-after-key-change.md)
 - [FORCE commits a transaction that got error 1213](bugs/fixed/recovery/force-revives-withdrawn-commit.md)
+- [`FORCE` rolled back a large branch that had applied some of its rows](bugs/fixed/recovery/force-rolls-back-half-applied-branch.md)
 - [FORCE skipped a leaf that was down during its removal](bugs/fixed/recovery/force-skips-leaf-under-removal.md)
 - [FORCE took a partly rebuilt leaf for the lost disk that it had replaced](bugs/fixed/recovery/force-skips-partly-rebuilt-leaf.md)
 - [FORCE did not report the rows that a disk image from the middle of a key change lacked](bugs/fixed/recovery/force-trusts-image-from-index-build.md)
