@@ -1,5 +1,7 @@
 // Computes the definition that ALTER TABLE asks for, and how its data relates to the old one's.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -18,6 +20,7 @@
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/transition.h"
 #include "ddl/names.h"
+#include "execution/write/transitional_columns.h"
 #include "sql/formatter.h"
 #include "types/format.h"
 #include "types/migrations/legacy_collations.h"
@@ -119,8 +122,27 @@ class Alteration {
   void RecomputeGeneratedColumns(const std::vector<uint32_t>& positions) {
     for (const uint32_t position : positions) recomputed_ids_.insert(table_.columns[position].id);
     table_.has_current_generated_values = true;
+    // The expressions stay, so both definitions give a written row the same key.
+    replaces_generated_keys_ = true;
     // The definitions stay, so the job must accept each row that IGNORE or a lenient sql_mode does.
     transition_.adjusts_invalid_values = true;
+  }
+
+  void CheckGeneratedColumns(const std::vector<uint32_t>& positions) {
+    if (positions.empty()) return;
+    std::vector<std::string> conditions;
+    conditions.reserve(positions.size());
+    for (const uint32_t position : positions) {
+      const Column& column = old_.columns[position];
+      conditions.push_back(FormatGenerationCondition(column.name, column));
+    }
+    // A check of this name refuses no write.
+    transition_.conditions.push_back(
+        {std::string(execution::kReplacedDefaultCheckName),
+         fmt::format("({})", fmt::join(conditions, ") and (")),
+         MakeError(
+             errors::kCheckViolated,
+             "A generated key differs from its expression, so the next job replaces the keys")});
   }
 
   Status Plan() {
@@ -666,7 +688,9 @@ class Alteration {
       const bool has_same_values = old_column.IsGenerated() &&
                                    column.default_expression == old_column.default_expression &&
                                    !recomputed_ids_.contains(column.id);
-      const bool identifies_rows = IdentifiesRows(old_, *old_position, old_graph_);
+      const bool identifies_rows =
+          IdentifiesRows(old_, *old_position, old_graph_) &&
+          !(replaces_generated_keys_ && recomputed_ids_.contains(column.id));
       Status refusal = MakeUnsupportedError(
           "changing the values of a generated column in a primary, shard or foreign key");
       if ((has_same_values || identifies_rows) &&
@@ -800,6 +824,8 @@ class Alteration {
   std::set<catalog::ColumnId> new_default_ids_;
   // The generated columns that get new values although their definitions are unchanged.
   std::set<catalog::ColumnId> recomputed_ids_;
+  // Those columns can be in the primary or shard key. None is in a foreign key.
+  bool replaces_generated_keys_ = false;
   std::string dropped_index_name_;
   // The rows get other keys or partitions, so all indexes are built again.
   bool moves_rows_ = false;
@@ -844,10 +870,13 @@ Status PlanCurrentWeights(const catalog::TablePointer& table,
 }
 
 Status PlanCurrentGeneratedValues(const catalog::TablePointer& table,
-                                  const std::vector<uint32_t>& positions, ChangeBuilder& builder) {
+                                  const std::vector<uint32_t>& positions,
+                                  const std::vector<uint32_t>& checked_positions,
+                                  ChangeBuilder& builder) {
   const sql::AlterTable statement;
   Alteration alteration(statement, table, std::nullopt, builder);
   alteration.RecomputeGeneratedColumns(positions);
+  alteration.CheckGeneratedColumns(checked_positions);
   return alteration.Plan();
 }
 

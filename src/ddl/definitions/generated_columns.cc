@@ -175,9 +175,13 @@ void MarkGeneratedValuesCurrent(ClusterVersion active_version, Table& table) {
       active_version >= cluster_version::kSafetyFixes && HasGeneratedColumn(table);
 }
 
-bool IdentifiesRows(const Table& table, uint32_t position, const DependencyGraph& graph) {
-  return IsKeyColumn(table, position) || graph.HasDependent(position, Kind::kForeignKey) ||
+bool IsInForeignKey(uint32_t position, const DependencyGraph& graph) {
+  return graph.HasDependent(position, Kind::kForeignKey) ||
          graph.HasDependent(position, Kind::kReferencingKey);
+}
+
+bool IdentifiesRows(const Table& table, uint32_t position, const DependencyGraph& graph) {
+  return IsKeyColumn(table, position) || IsInForeignKey(position, graph);
 }
 
 Status ValidateGeneratedColumn(const Table& table, uint32_t position,

@@ -28,8 +28,12 @@ bool HasGeneratedColumn(const catalog::Table& table);
 // Call it if nodes with `active_version` compute all generated values of `table`.
 void MarkGeneratedValuesCurrent(ClusterVersion active_version, catalog::Table& table);
 
-// Returns whether the column at `position` is in a primary, shard or foreign key, so that no schema
-// job can generate other values for it. `graph` has the keys that reference `table`.
+// Returns whether the column at `position` is on either side of a foreign key. `graph` has the keys
+// that reference its table.
+bool IsInForeignKey(uint32_t position, const DependencyGraph& graph);
+
+// Returns whether the column at `position` is in a primary, shard or foreign key, so that no ALTER
+// TABLE can generate other values for it. `graph` has the keys that reference `table`.
 bool IdentifiesRows(const catalog::Table& table, uint32_t position, const DependencyGraph& graph);
 
 // Returns the first problem of the generated column at `position`.

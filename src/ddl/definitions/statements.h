@@ -49,9 +49,12 @@ Status PlanChangeWithNumbering(const sql::AlterTable& statement, uint64_t highes
 // Replaces the legacy collations of the columns at `positions`. The job has locked `table`.
 Status PlanCurrentWeights(const catalog::TablePointer& table,
                           const std::vector<uint32_t>& positions, ChangeBuilder& builder);
-// The same for a job that computes the generated columns at `positions` again.
+// The same for a job that computes the generated columns at `positions` again. It fails if one
+// at `checked_positions` may have another value than its expression.
 Status PlanCurrentGeneratedValues(const catalog::TablePointer& table,
-                                  const std::vector<uint32_t>& positions, ChangeBuilder& builder);
+                                  const std::vector<uint32_t>& positions,
+                                  const std::vector<uint32_t>& checked_positions,
+                                  ChangeBuilder& builder);
 
 }  // namespace twinleaf::ddl
 

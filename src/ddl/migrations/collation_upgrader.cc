@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <set>
 #include <string>
@@ -45,6 +46,10 @@ std::string MakeFailureKey(const catalog::Table& table, uint32_t position) {
 std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
   if (upgrade.drops_lookup_indexes)
     return {fmt::format("{}{}/lookup_indexes", kUpgradeFailurePrefix, upgrade.table->id)};
+  if (!upgrade.checked_positions.empty())
+    return {fmt::format("{}{}/generated_key_check", kUpgradeFailurePrefix, upgrade.table->id)};
+  if (upgrade.replaces_generated_keys)
+    return {fmt::format("{}{}/generated_keys", kUpgradeFailurePrefix, upgrade.table->id)};
   if (upgrade.computes_generated_values)
     return {fmt::format("{}{}/generated_values", kUpgradeFailurePrefix, upgrade.table->id)};
   if (upgrade.positions.empty())
@@ -54,6 +59,31 @@ std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
   for (const uint32_t position : upgrade.positions)
     keys.push_back(MakeFailureKey(*upgrade.table, position));
   return keys;
+}
+
+// Returns the jobs that can correct the generated values of `table`. Each runs only if the earlier
+// ones have failed: new keys move all rows, so the first job just checks them, and they can
+// collide, so the last one keeps them.
+std::vector<CollationUpgrade> ListGeneratedValueAttempts(const catalog::TablePointer& table,
+                                                         const catalog::Catalog& catalog) {
+  const auto make_upgrade = [&](bool includes_keys) {
+    std::vector<uint32_t> positions = ListLegacyGeneratedColumns(*table, catalog, includes_keys);
+    const bool rewrites_rows = !positions.empty();
+    return CollationUpgrade{.table = table,
+                            .positions = std::move(positions),
+                            .rewrites_rows = rewrites_rows,
+                            .computes_generated_values = true,
+                            .replaces_generated_keys = includes_keys};
+  };
+  const CollationUpgrade without_keys = make_upgrade(/*includes_keys=*/false);
+  const CollationUpgrade with_keys = make_upgrade(/*includes_keys=*/true);
+  CollationUpgrade with_check = without_keys;
+  std::ranges::set_difference(with_keys.positions, without_keys.positions,
+                              std::back_inserter(with_check.checked_positions), std::greater());
+  std::vector<CollationUpgrade> attempts;
+  if (!with_check.checked_positions.empty()) attempts = {with_check, with_keys};
+  if (!without_keys.positions.empty()) attempts.push_back(without_keys);
+  return attempts;
 }
 
 // Collects the legacy columns that reference the one at `position`, directly or through others.
@@ -160,13 +190,10 @@ std::vector<CollationUpgrade> ListGeneratedValueUpgrades(const catalog::Catalog&
         !state.entries().contains(ListFailureKeys(indexes)[0])) {
       upgrades.push_back(indexes);
     }
-    CollationUpgrade upgrade{.table = table,
-                             .positions = ListLegacyGeneratedColumns(*table, catalog),
-                             .rewrites_rows = true,
-                             .computes_generated_values = true};
-    if (!upgrade.positions.empty() && table->CheckUniqueKeys().ok() &&
-        !state.entries().contains(ListFailureKeys(upgrade)[0])) {
-      upgrades.push_back(std::move(upgrade));
+    for (CollationUpgrade& attempt : ListGeneratedValueAttempts(table, catalog)) {
+      if (state.entries().contains(ListFailureKeys(attempt)[0])) continue;
+      if (table->CheckUniqueKeys().ok()) upgrades.push_back(std::move(attempt));
+      break;
     }
   }
   return upgrades;
@@ -178,13 +205,16 @@ Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder) {
   builder.DescribeJob(GetOperation(upgrade), {table.database, table.name});
   Job& job = builder.job();
   job.set_table_id(table.id);
-  const auto plan_columns =
-      upgrade.computes_generated_values ? PlanCurrentGeneratedValues : PlanCurrentWeights;
   const auto plan_indexes =
       upgrade.drops_lookup_indexes ? PlanLookupIndexRemoval : PlanLegacyIndexRebuild;
-  TL_RETURN_IF_ERROR(upgrade.positions.empty()
-                         ? plan_indexes(upgrade.table, builder)
-                         : plan_columns(upgrade.table, upgrade.positions, builder));
+  if (upgrade.computes_generated_values) {
+    TL_RETURN_IF_ERROR(PlanCurrentGeneratedValues(upgrade.table, upgrade.positions,
+                                                  upgrade.checked_positions, builder));
+  } else {
+    TL_RETURN_IF_ERROR(upgrade.positions.empty()
+                           ? plan_indexes(upgrade.table, builder)
+                           : PlanCurrentWeights(upgrade.table, upgrade.positions, builder));
+  }
   for (Step& step : *job.mutable_rollback_steps()) {
     for (const std::string& key : ListFailureKeys(upgrade)) (*step.mutable_puts())[key] = "1";
   }

@@ -28,6 +28,10 @@ struct CollationUpgrade {
   bool rewrites_rows = false;
   bool computes_generated_values = false;  // Those at `positions`. No collation changes.
   bool drops_lookup_indexes = false;       // Those of its foreign keys. Nothing else changes.
+  // The generated columns of the primary and shard keys, and their generated inputs, are either
+  // compared with their expressions, or included in `positions`, or neither.
+  std::vector<uint32_t> checked_positions = {};
+  bool replaces_generated_keys = false;
 };
 
 // Omits the columns in `colliding_scopes`, those with members that would be equal, those that must

@@ -23,7 +23,8 @@ bool DependsOnSession(const catalog::Column& column, const catalog::Table& table
 }  // namespace
 
 std::vector<uint32_t> ListLegacyGeneratedColumns(const catalog::Table& table,
-                                                 const catalog::Catalog& catalog) {
+                                                 const catalog::Catalog& catalog,
+                                                 bool includes_keys) {
   std::vector<uint32_t> positions;
   if (table.has_current_generated_values || !HasGeneratedColumn(table)) return positions;
   const DependencyGraph graph(table, catalog.GetReferencingKeys(table));
@@ -32,8 +33,9 @@ std::vector<uint32_t> ListLegacyGeneratedColumns(const catalog::Table& table,
   for (uint32_t position = table.columns.size(); position-- > 0;) {
     const catalog::Column& column = table.columns[position];
     if (!column.IsGenerated()) continue;
-    if (kept_inputs.contains(position) || IdentifiesRows(table, position, graph) ||
-        DependsOnSession(column, table)) {
+    const bool is_omitted_key =
+        includes_keys ? IsInForeignKey(position, graph) : IdentifiesRows(table, position, graph);
+    if (kept_inputs.contains(position) || is_omitted_key || DependsOnSession(column, table)) {
       for (const uint32_t input : graph.GetColumns({TableElement::Kind::kColumn, position}))
         kept_inputs.insert(input);
     } else {

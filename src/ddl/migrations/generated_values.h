@@ -11,11 +11,13 @@
 // generated values than INSERT does.
 namespace twinleaf::ddl {
 
-// Returns the positions of the generated columns of `table` that the upgrade computes again. It
-// omits those whose values cannot change, or depend on the settings of the session that wrote the
-// row, and also their inputs.
+// Returns the positions of the generated columns of `table` that the upgrade computes again, in
+// descending order. It omits those of foreign keys, those that depend on the settings of the
+// session that wrote the row, and the inputs of both. Without `includes_keys`, the primary and
+// shard keys are omitted too.
 std::vector<uint32_t> ListLegacyGeneratedColumns(const catalog::Table& table,
-                                                 const catalog::Catalog& catalog);
+                                                 const catalog::Catalog& catalog,
+                                                 bool includes_keys);
 
 }  // namespace twinleaf::ddl
 

@@ -96,6 +96,12 @@ class UnfinalizedClusterTest : public ClusterFixture {
     ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
     cluster_->RunFor(5s);
   }
+
+  std::string ListUpgradeJobStates() {
+    return Query(
+        "SELECT GROUP_CONCAT(state ORDER BY job_id) FROM information_schema.schema_jobs WHERE "
+        "operation = 'UPGRADE GENERATED VALUES'");
+  }
 };
 
 TEST_F(UnfinalizedClusterTest, ATruncationDuringTheLossOfAPairLeavesOtherPartitionsUsable) {
@@ -185,12 +191,78 @@ TEST_F(UnfinalizedClusterTest, ExpressionsThatTheOldReleaseRejectsNeedFinalizati
   for (const std::string_view statement : kStatements) Execute(statement);
 }
 
+TEST_F(UnfinalizedClusterTest, FinalizationOnlyChecksCorrectGeneratedKeys) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (a INT, code CHAR(32) AS (MD5(a)) STORED PRIMARY KEY, b INT AS (a))");
+  Execute("INSERT INTO t (a) VALUES (1)");
+  ReplaceGeneration(2, "((`a` + 1))");
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(20s);
+  EXPECT_EQ(Query("SELECT b FROM t"), "2");
+  EXPECT_EQ(ListUpgradeJobStates(), "succeeded");
+}
+
+TEST_F(UnfinalizedClusterTest, FinalizationKeepsGeneratedKeysThatWouldCollide) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (a INT, code INT AS (a) STORED PRIMARY KEY, b INT AS (a))");
+  Execute("INSERT INTO t (a) VALUES (1), (-1)");
+  ReplaceGeneration(1, "(abs(`a`))");
+  ReplaceGeneration(2, "((`a` + 1))");
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(30s);
+  EXPECT_EQ(Query("SELECT GROUP_CONCAT(code, ':', b ORDER BY a) FROM t"), "-1:0,1:2");
+  EXPECT_EQ(ListUpgradeJobStates(), "failed,failed,succeeded");
+}
+
+TEST_F(UnfinalizedClusterTest, FinalizationMovesRowsWithAWrongGeneratedShardKey) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (a INT, b INT AS (a), code INT AS (b) STORED, SHARD KEY (code))");
+  Execute("CREATE MATERIALIZED VIEW v AS SELECT SUM(code) AS total FROM t");
+  Execute("INSERT INTO t (a) VALUES (1), (2), (2), (3), (NULL)");
+  ReplaceGeneration(1, "((`a` + 1))");
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(30s);
+  EXPECT_EQ(ListUpgradeJobStates(), "failed,succeeded");
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(a) FROM t WHERE code = 3"), "2,4");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "5");
+  EXPECT_EQ(Query("SELECT total FROM v"), "12");
+}
+
+// The correct key of each row is the wrong key of the next one, so an update can get error 1062
+// while writers maintain both primary indexes.
+TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedKeysAgainDuringUpdates) {
+  constexpr int kRowCount = 40;
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute(
+      "CREATE TABLE t (a INT UNIQUE, code INT AS (a) STORED PRIMARY KEY, update_count INT DEFAULT "
+      "0, KEY (update_count))");
+  for (int a = 0; a < kRowCount; ++a) Execute(fmt::format("INSERT INTO t (a) VALUES ({})", a));
+  ReplaceGeneration(1, "((`a` + 1))");
+  const auto writer = Connect(1);
+  Execute("FINALIZE UPGRADE");
+  int update_count = 0;
+  for (int round = 0; round < 5000 && ListUpgradeJobStates() != "failed,succeeded"; ++round) {
+    const std::string answer = writer->Query(fmt::format(
+        "UPDATE t SET update_count = update_count + 1 WHERE a = {}", round % kRowCount));
+    ASSERT_THAT(answer, testing::AnyOf(testing::StartsWith("OK"), testing::StartsWith("ERROR 1213"),
+                                       testing::StartsWith("ERROR 1062")));
+    update_count += answer.starts_with("OK");
+    ASSERT_EQ(Query("SELECT COUNT(DISTINCT a), COUNT(*), SUM(update_count) FROM t"),
+              fmt::format("{0},{0},{1}", kRowCount, update_count));
+  }
+  EXPECT_EQ(ListUpgradeJobStates(), "failed,succeeded");
+  EXPECT_GT(update_count, 0);
+  for (int a = 0; a < kRowCount; ++a)
+    EXPECT_EQ(Query(fmt::format("SELECT a FROM t WHERE code = {}", a + 1)), std::to_string(a));
+}
+
 // An expected failure: journal/bugs/open/some-generated-values-stay-wrong.md.
-TEST_F(UnfinalizedClusterTest, FinalizationComputesKeysAndLocalTimesAgain) {
+TEST_F(UnfinalizedClusterTest, FinalizationComputesForeignKeysAndLocalTimesAgain) {
   StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
   Execute(
       "CREATE TABLE t (a INT, time TIMESTAMP, code INT AS (a) STORED PRIMARY KEY, part INT AS "
       "(MONTH(time)))");
+  Execute("CREATE TABLE child (code INT REFERENCES t (code))");
   Execute("INSERT INTO t (a, time) VALUES (1, '2020-06-15')");
   ReplaceGeneration(2, "((`a` + 1))");
   ReplaceGeneration(3, "(year(`time`))");

@@ -10,7 +10,7 @@
 of the collation upgrade gives each other table one job, which acts like a `MODIFY` of those columns. A restored backup lacks the flag too.
 
 The job omits a column that depends on the writer's time zone or zero date settings, because that writer's value is the right one. It also
-omits columns of keys, which no job can generate again, and the inputs of both kinds. An update in place would write less, but a row whose key
+omits columns of keys, which needed [another fix](upgrade-keeps-wrong-generated-keys.md), and the inputs of both kinds. An update in place would write less, but a row whose key
 changes could pass it, and it would test no constraints.
 
 **Cost.** Each table with a generated column or an index on an expression is rewritten once. If a right value violates a constraint,
