@@ -1,5 +1,7 @@
 // Row expiration keeps the parents of a dump whose load has stopped and may be continued.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "tests/simulation/aggregator/cluster_fixture.h"
@@ -152,6 +154,31 @@ TEST_F(ExpirationHoldTest, AClientThatQuitsBeforeTheEndOfItsDumpKeepsParents) {
   Execute("INSERT INTO orders VALUES (1)");
   Quit();
   EXPECT_EQ(CountCartsAfter(kResumptionTime), "3");
+}
+
+// An expected failure: journal/bugs/open/expiration-during-late-load.md.
+TEST_F(ExpirationHoldTest, AnUnfinishedLoadKeepsParentsForOverSevenDays) {
+  LoadFile(0, {kCreateCarts, kCreateOrders, kInsertOldCarts});
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
+  ShiftWallClocks(7 * 24h + 1h);
+  cluster_->RunFor(15s);
+  LoadFile(1, {"INSERT INTO orders VALUES (1)"});
+  const std::string parent_count = Query("SELECT COUNT(*) FROM carts WHERE id = 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(parent_count, "1"), "\"0\"");
+}
+
+// An expected failure: journal/bugs/open/expiration-during-late-load.md.
+TEST_F(ExpirationHoldTest, ALoadOfSeveralFilesKeepsParentsForOverSixHours) {
+  Execute("SET foreign_key_checks = 0");
+  for (const std::string_view statement : {kCreateCarts, kCreateOrders, kInsertOldCarts})
+    Execute(statement);
+  Quit();
+  ASSERT_EQ(CountCartsAfter(kResumptionTime), "3");
+  ShiftWallClocks(7h);
+  cluster_->RunFor(15s);
+  LoadFile(1, {"INSERT INTO orders VALUES (1)"});
+  const std::string parent_count = Connect(0)->Query("SELECT COUNT(*) FROM carts WHERE id = 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(parent_count, "1"), "\"0\"");
 }
 
 TEST_F(ExpirationHoldTest, RowsExpireAfterAClientHasLoadedAFileAndQuit) {
