@@ -126,6 +126,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
 - [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
+- [Row expiration resumes before a long interruption of a load has ended (open)](bugs/open/expiration-during-late-load.md)
 - [Nine fault scenarios failed on 240 nodes (partly open)](bugs/open/fault-scenarios-on-240-nodes.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Some digits that MySQL keeps in DOUBLE(M,D) are rounded (open)](bugs/open/kept-digits-are-rounded.md)
@@ -145,7 +146,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
-- [Wrong generated values of release 0.4.0 stay in keys and in columns that depend on the time zone (open)](bugs/open/some-generated-values-stay-wrong.md)
+- [Wrong generated values of release 0.4.0 stay in foreign keys and in columns that depend on the time zone (open)](bugs/open/some-generated-values-stay-wrong.md)
 - [STORED columns differ after some changes for which MySQL copies a table (open)](bugs/open/some-table-copies-are-not-recognized.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 
@@ -631,6 +632,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
 - [The job that computes generated values again refused valid rows](bugs/fixed/schema/upgrade-job-refuses-adjusted-values.md)
 - [The upgrade of generated values failed on a negative difference of unsigned columns](bugs/fixed/schema/upgrade-job-refuses-negative-difference.md)
+- [Wrong generated values of release 0.4.0 stayed in primary and shard keys](bugs/fixed/schema/upgrade-keeps-wrong-generated-keys.md)
 - [Wrong generated values of release 0.4.0 survived the upgrade](bugs/fixed/schema/upgrade-keeps-wrong-generated-values.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
 - [Definitions refused some expressions that MySQL accepts](bugs/fixed/schema/valid-expressions-refused-in-definitions.md)
