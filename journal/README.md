@@ -341,6 +341,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Overlapping range locks took uncounted memory](bugs/fixed/limits/range-lock-memory.md)
 - [Many waiters for a range stalled their leaf](bugs/fixed/limits/range-waiters-stall-leaf.md)
 - [A rebuild of large rows took the only copy to twice its memory limit](bugs/fixed/limits/rebuild-memory.md)
+- [Searches of long texts that worked in 0.4.0 got error 3699](bugs/fixed/limits/regex-lost-step-margin.md)
 - [One REGEXP_REPLACE caused a failover](bugs/fixed/limits/regexp-replace-failover.md)
 - [A leaf shed statements without overload](bugs/fixed/limits/request-limit-sustains-itself.md)
 - [The state of idle connections was not counted](bugs/fixed/limits/session-state-memory.md)

@@ -63,6 +63,27 @@ StatusOr<uint32_t> ParseFlags(const Invocation& call, size_t flags_index) {
   return flags;
 }
 
+// Returns whether `pattern` has a lookaround, an atomic group, a possessive quantifier or a back
+// reference, or is long.
+bool MayHaveLongSteps(std::string_view pattern) {
+  constexpr size_t kMaxShortPatternSize = 16 << 10;
+  const auto starts_long_step = [](char first, char second) {
+    return (first == '(' && second == '?') ||
+           (second == '+' && std::string_view("*+?}").find(first) != std::string_view::npos) ||
+           (first == '\\' && (second == 'k' || (second >= '1' && second <= '9')));
+  };
+  return pattern.size() > kMaxShortPatternSize ||
+         std::ranges::adjacent_find(pattern, starts_long_step) != pattern.end();
+}
+
+// Release 0.4.0 gave some searches of long texts more steps than MySQL. Stored rows have passed
+// their checks with that limit, and materialized views evaluate them again.
+int32_t GetTimeLimit(const icu::UnicodeString& text, std::string_view pattern) {
+  constexpr int32_t kMaxShortTextLength = 128 << 10;
+  return text.length() > kMaxShortTextLength && MayHaveLongSteps(pattern) ? 4 * kTimeLimit
+                                                                          : kTimeLimit;
+}
+
 // A search of argument 0 for the pattern in argument 1.
 class Search {
  public:
@@ -70,6 +91,7 @@ class Search {
   Search(const Invocation& call, size_t position_index, size_t flags_index)
       : is_binary_(call.collation == Collation::kBinary),
         text_(ToUnicode(call.GetString(0))),
+        time_limit_(GetTimeLimit(text_, call.GetString(1))),
         position_(call.size() > position_index ? call.GetInt(position_index) : 1),
         occurrence_(call.size() > position_index + 1 ? call.GetInt(position_index + 1) : 0),
         status_(Prepare(call, flags_index)) {}
@@ -86,7 +108,7 @@ class Search {
       hidden_length_ = position_ - 1;
     }
     matcher_->reset(hides_prefix ? 0 : start, error_);
-    LimitSearches(*matcher_, kTimeLimit, error_);
+    LimitSearches(*matcher_, time_limit_, error_);
     bool found = FindNext();
     for (int64_t i = 1; found && i < occurrence_; ++i) found = FindNext();
     return found;
@@ -184,6 +206,7 @@ class Search {
 
   bool is_binary_;
   icu::UnicodeString text_;
+  int32_t time_limit_;
   int64_t position_;
   int64_t occurrence_;
   int64_t hidden_length_ = 0;  // The characters that were removed from the start of `text_`.

@@ -257,3 +257,9 @@ def test_pattern_matches_across_the_chunks_of_a_long_text(connection):
     assert query(connection, "SELECT REGEXP_INSTR(%s, '3(?=9{4})', 9)", (text,)) == [(position,)]
     # This takes most of the permitted steps.
     assert query(connection, "SELECT REPEAT('b', 300000) REGEXP '[bc]c(?=e)'") == [(0,)]
+
+
+def test_lookaround_in_a_long_text_keeps_the_step_limit_of_earlier_releases(connection):
+    sql = "SELECT REPEAT('b', {}) REGEXP '(?:ab)?(?<=a)'"
+    assert query(connection, sql.format(200_000)) == [(0,)]
+    assert run_for_error(connection, sql.format(1_000_000)) == TOO_MANY_STEPS

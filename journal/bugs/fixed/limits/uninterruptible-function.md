@@ -18,7 +18,7 @@ A large load also polls in its `SET` clause, checks and defaults.
 
 Within one match attempt, ICU polls only every 10,000 steps, and a repeated lookahead, as in `^(?:(?=[ac]*)a)*b`, scans the
 whole text in each. For a text of over 4,096 units, the callback now sets ICU's step counter to 1, so it runs after every step. That
-counter is private, so a release of ICU without it would not compile. The limit of steps is unchanged.
+counter is private, so a release of ICU without it would not compile. [The limit of steps](regex-lost-step-margin.md) is that of 0.4.0.
 
 **Failed attempt.** The matcher first read a long text in chunks, whose accessor polled and unwound. But ICU matches such a text with
 separate code. That took about twice the steps, and gave other results for 163 of 286,073 random patterns. Patterns with `\b`, `\B`
