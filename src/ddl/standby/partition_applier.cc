@@ -82,6 +82,10 @@ class PartitionApplier {
         read_limit_(std::move(read_limit)) {}
 
   StatusOr<StandbyProgress> Run() {
+    if (task_.is_verification()) {
+      TL_RETURN_IF_ERROR(VerifyLog());
+      return progress_;
+    }
     progress_.set_target_timestamp(task_.target_timestamp());
     if (task_.has_base_copy()) TL_RETURN_IF_ERROR(LoadBaseCopy());
     // An unfinished pass has skipped the changes above its own timestamp.
@@ -163,6 +167,26 @@ class PartitionApplier {
     return status;
   }
 
+  Status ReadNextRecord(archive::RangeReader& reader) const {
+    TL_ASSIGN_OR_RETURN(const bool has_record, reader.Next());
+    if (has_record) return OkStatus();
+    return MakeError(errors::kCorruption, "Log archive '{}' ends too early in partition {}",
+                     files_.location().name(), partition_);
+  }
+
+  Status VerifyLog() const {
+    archive::RangeReader reader(files_, {task_.runs().begin(), task_.runs().end()},
+                                progress_.applied_timestamp(), read_limit_);
+    for (uint64_t timestamp = progress_.applied_timestamp();
+         timestamp < task_.target_timestamp();) {
+      TL_RETURN_IF_ERROR(attempt_.check_cancellation());
+      TL_RETURN_IF_ERROR(ReadNextRecord(reader));
+      TL_ASSIGN_OR_RETURN(const auto record, transaction::DecodeRecord(reader.payload()));
+      if (record.type == RecordType::kClose) timestamp = record.timestamp;
+    }
+    return OkStatus();
+  }
+
   // Applies the changes up to `pass_timestamp` in log order, which is their order for each key.
   Status RunPass() {
     if (progress_.applied_timestamp() >= progress_.pass_timestamp()) return OkStatus();
@@ -171,11 +195,7 @@ class PartitionApplier {
     transaction::WriteDecoder decoder;
     bool has_skipped_change = false;
     while (progress_.applied_timestamp() < progress_.pass_timestamp()) {
-      TL_ASSIGN_OR_RETURN(const bool has_record, reader.Next());
-      if (!has_record) {
-        return MakeError(errors::kCorruption, "Log archive '{}' ends too early in partition {}",
-                         files_.location().name(), partition_);
-      }
+      TL_RETURN_IF_ERROR(ReadNextRecord(reader));
       const Lsn lsn = reader.position().lsn;
       if (lsn <= progress_.copy_lsn()) continue;
       TL_ASSIGN_OR_RETURN(const auto record, transaction::DecodeRecord(reader.payload()));

@@ -10,6 +10,7 @@
 
 #include "archive/recovery_point.h"
 #include "archive/settings.h"
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "ddl/backup/log_archive.h"
@@ -74,7 +75,8 @@ Status StandbyController::RunRound() {
   TL_ASSIGN_OR_RETURN(const StandbyRound round, PlanStandbyRound(resources_, state, progress_));
   // A round can take long, and an earlier error has ended if it runs.
   recovery_timer_.Start(kErrorReportDelay, [this] { fibers_.Start([this] { StoreError(""); }); });
-  const Status status = RunTasks(round, term);
+  Status status = VerifyLogs(round, term);
+  if (status.ok()) status = RunTasks(round.tasks, term);
   recovery_timer_.Cancel();
   if (!status.ok() || state.is_promoting()) progress_.clear();
   TL_RETURN_IF_ERROR(status);
@@ -89,11 +91,22 @@ Status StandbyController::RunRound() {
                    state.location());
 }
 
-Status StandbyController::RunTasks(const StandbyRound& round, uint64_t term) {
+// Once one partition has advanced, no earlier point is consistent. So a lost object must show
+// first.
+Status StandbyController::VerifyLogs(const StandbyRound& round, uint64_t term) {
+  if (GetClusterState().cluster_version() < cluster_version::kSafetyFixes) return OkStatus();
+  std::vector<StandbyTask> tasks;
+  for (const StandbyTask& task : round.tasks) {
+    if (!task.has_base_copy()) tasks.emplace_back(task).set_is_verification(true);
+  }
+  return RunTasks(tasks, term);
+}
+
+Status StandbyController::RunTasks(std::span<const StandbyTask> tasks, uint64_t term) {
   // After a failure, the other tasks stop too, so that the next round does not wait for long ones.
   Status first_error;
   const auto run_task = [&](size_t index) {
-    const StandbyTask& task = round.tasks[index];
+    const StandbyTask& task = tasks[index];
     const PartitionId id = task.partition();
     const auto worker = jobs::FindJobThread(*resources_.control_client->GetMap(), id);
     first_error.Update(
@@ -102,7 +115,7 @@ Status StandbyController::RunTasks(const StandbyRound& round, uint64_t term) {
                : MakeError(errors::kRetryable, "Partition {} has no primary", id));
     return first_error;
   };
-  return RunInParallel(resources_.environment.loop, round.tasks.size(), kMaxConcurrentTaskCount,
+  return RunInParallel(resources_.environment.loop, tasks.size(), kMaxConcurrentTaskCount,
                        run_task);
 }
 

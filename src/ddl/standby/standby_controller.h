@@ -32,7 +32,8 @@ class StandbyController {
 
   void HandleTick();
   Status RunRound();
-  Status RunTasks(const StandbyRound& round, uint64_t term);
+  Status VerifyLogs(const StandbyRound& round, uint64_t term);
+  Status RunTasks(std::span<const StandbyTask> tasks, uint64_t term);
   Status Promote(const StandbyState& state, const archive::RecoveryPoint& point);
   // Stores an error that has lasted for a while, and removes it after a success.
   void RecordStatus(const Status& status);

@@ -336,6 +336,27 @@ TEST_F(StandbyTest, ArchiveThatBeganBeforeTheStandbyExpires) {
               testing::Each(testing::Not(testing::AnyOfArray(old_paths))));
 }
 
+TEST_F(StandbyTest, StaysPromotableBeforeALostObject) {
+  StartSource();
+  CreateBank();
+  SwitchToNewStandby();
+  RunBothClusters(5s);
+  SwitchCluster();
+  const std::vector<std::string> earlier_paths = ListArchiveFiles("/log-");
+  for (int i = 0; i < 6; ++i) {
+    Execute("UPDATE accounts SET balance = balance + 1");
+    cluster_->RunFor(1s);
+  }
+  std::vector<std::string> paths;
+  std::ranges::set_difference(ListArchiveFiles("/log-"), earlier_paths, std::back_inserter(paths));
+  ASSERT_EQ(bucket_->RemoveFile(paths.at(2)), OkStatus());
+  SwitchCluster();
+  cluster_->RunFor(3s);
+  PromoteStandby();
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT balance), MAX(balance) < 6 FROM accounts"),
+            "4,1,1");
+}
+
 TEST_F(StandbyTest, LostRecoveryPointIsReportedAndReplaced) {
   StartSource();
   CreateBank();
