@@ -538,6 +538,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A large or slow load ended the binary log](bugs/fixed/replication/long-load-ends-binary-log.md)
 - [The output of mysqlbinlog failed at CREATE DATABASE](bugs/fixed/replication/mysqlbinlog-replay-fails.md)
 - [A newer dump made a channel skip the rows of tables that were empty](bugs/fixed/replication/newer-dump-skips-rows-of-empty-tables.md)
+- [NOT NULL changed the STORED columns of a MySQL replica](bugs/fixed/replication/not-null-recomputes-stored-columns.md)
 - [A paused aggregator stopped a channel](bugs/fixed/replication/paused-aggregator-stops-channel.md)
 - [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
 - [STORED columns differed after MySQL had copied a table](bugs/fixed/replication/rebuild-recomputes-stored-columns.md)

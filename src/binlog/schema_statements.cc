@@ -146,6 +146,23 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
   return settings;
 }
 
+// Without a strict SQL mode, a replica copies the table to make a column NOT NULL, and so computes
+// the STORED columns again. A job that has kept the id of that column has found no NULL in it.
+bool NeedsStrictMode(const Table& old_table, const Table& table) {
+  const auto becomes_not_null = [&](const Column& column) {
+    const std::optional<uint32_t> position = old_table.FindColumnById(column.id);
+    return position && !column.is_hidden && !column.type.nullable &&
+           old_table.columns[*position].type.nullable;
+  };
+  const auto is_converted = [&](const Column& column) {
+    const std::optional<uint32_t> source = FindSourceColumn(old_table, table, column);
+    return !column.is_hidden && source && old_table.columns[*source].id != column.id;
+  };
+  return std::ranges::any_of(table.columns, becomes_not_null) &&
+         std::ranges::none_of(table.columns, is_converted) &&
+         !ddl::ListZonedStoredColumns(table).empty();
+}
+
 // A replica has an index for a column that was unindexed before. Its name is unknown, because the
 // table can have been created by hand.
 bool NeedsAutoIncrementIndex(const Table& old_table, const Table& table) {
@@ -417,6 +434,9 @@ class StatementCollector {
     // If a job numbers rows, the log has them again. So a replica must keep any zero that it has.
     QuerySettings settings{.sql_mode_flags = HasSessionSettings() ? kNoAutoValueOnZero : 0,
                            .time = values.statement_time};
+    constexpr uint64_t kStrictAllTables = 1 << 22;
+    if (HasSessionSettings() && NeedsStrictMode(old_table, table))
+      settings.sql_mode_flags |= kStrictAllTables;
     if (!values.time_zone.is_utc()) settings.time_zone = values.time_zone.GetName();
     Table old_definition = AdaptTable(old_table, old_names_);
     Table definition = AdaptTable(table, new_names_);

@@ -8,7 +8,7 @@ channel differs from its source without an error if the rows were written in ano
 
 - One that moves a generated column.
 - One that drops a `VIRTUAL` column and adds an ordinary one, or drops a column and adds an index on an expression.
-- For a MySQL replica only, one that makes a column `NOT NULL`. The log has no strict SQL mode, without which MySQL copies the table.
+- For a channel only, one that makes a column `NOT NULL` in a session without a strict SQL mode.
 
 **Cause.** `NeedsTableCopy()` repeats MySQL's rules by hand, and lacks these.
 

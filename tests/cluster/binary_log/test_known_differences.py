@@ -1,4 +1,4 @@
-"""Open bugs after which a MySQL replica or a channel has other rows than its source, or stops."""
+"""Changes after which a replica or a channel could have other rows than its source, or stop."""
 
 import pytest
 
@@ -44,8 +44,14 @@ def compare_stored_column(source, target, change):
     assert_known_bug_fixed(actual == expected, f"the target has {actual} instead of {expected}")
 
 
-@TABLE_COPY_BUG
-@pytest.mark.parametrize("change", [MOVE_OF_VIRTUAL_COLUMN, "MODIFY n INT NOT NULL"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param(MOVE_OF_VIRTUAL_COLUMN, marks=TABLE_COPY_BUG),
+        "MODIFY n INT NOT NULL",
+        "DROP PRIMARY KEY, ADD PRIMARY KEY (n)",
+    ],
+)
 def test_replica_keeps_a_stored_column_equal(connection, replica, change):
     compare_stored_column(connection, replica, change)
 
