@@ -72,6 +72,11 @@ def run_scenarios(scenarios, output_directory):
             ["solo-leaf-lost", "solo-leaf-stale-image", "solo-leaf-full-witnesses"], id="witnesses"
         ),
         pytest.param(
+            ["solo-leaf-freeze", "solo-leaf-isolate", "solo-leaf-image-from-pair"],
+            id="returning-solo-leaves",
+            marks=needs_root,
+        ),
+        pytest.param(
             [
                 "stall-with-stale-routing",
                 "leaf-cut-from-aggregators",
@@ -96,11 +101,27 @@ def test_history_keeps_the_promises(scenarios, tmp_path):
     assert not checks, output
 
 
-@needs_root
-def test_history_keeps_the_promises_on_rocksdb(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "scenarios",
+    [
+        pytest.param(["disk-full", "power-solo-leaf"], id="disks", marks=needs_root),
+        pytest.param(
+            [
+                "leaf-old-disk",
+                "everything-kill",
+                "solo-leaf-lost",
+                "solo-leaf-stale-image",
+                "rebalance",
+            ],
+            id="recovery",
+        ),
+        pytest.param(["large-transactions-with-faults", "bulk-load"], id="large-statements"),
+    ],
+)
+def test_history_keeps_the_promises_on_rocksdb(scenarios, tmp_path, monkeypatch):
     """Upgraded clusters keep that engine."""
     monkeypatch.setenv("TWINLEAF_STORAGE_ENGINE", "rocksdb")
-    checks, output = run_scenarios(["disk-full", "power-solo-leaf"], tmp_path)
+    checks, output = run_scenarios(scenarios, tmp_path)
     assert not checks, output
 
 
@@ -119,6 +140,8 @@ def test_cached_reads_continue_while_the_disk_stalls(tmp_path):
         "heavy-batch-lookups",
         "heavy-sorts",
         "heavy-locking-reads",
+        "heavy-functions",
+        "heavy-large-rows",
     ],
 )
 def test_heavy_client_disturbs_no_others(scenario, tmp_path):
