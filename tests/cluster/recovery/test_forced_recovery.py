@@ -1,6 +1,7 @@
 """What the tables hold after FORCE, and what the jobs that span it report."""
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -26,9 +27,9 @@ from tests.cluster.operations.test_bulk_load import (
 ROW_COUNT = 100
 
 
-@pytest.fixture
-def pairs(start_cluster):
-    return start_cluster(leaves=4, partitions=8, witness_log_limit=0)
+@pytest.fixture(params=[{"witness_log_limit": 0}, {}], ids=["no-witness-log", "default"])
+def pairs(start_cluster, request):
+    return start_cluster(leaves=4, partitions=8, **request.param)
 
 
 @pytest.fixture
@@ -56,7 +57,7 @@ def read_tags(connection):
 
 @contextlib.contextmanager
 def lose_writes(cluster):
-    """The pair of partition 0 loses the writes that commit in the block."""
+    """The pair of partition 0 loses the writes of the block, unless witness logs have them."""
 
     def wait_for_event(kind, leaf):
         events = "SELECT * FROM information_schema.cluster_events"
@@ -76,6 +77,9 @@ def lose_writes(cluster):
         wait_for_event("leaf_failed", lost_leaf)
         wait_for_event("node_recovered", stale_leaf)
         query(connection, f"REMOVE LEAF '{lost_leaf}' FORCE")
+    # With witness logs, an automatic takeover can still be in progress.
+    if json.loads((cluster.directory / "cluster.json").read_text()).get("witness_log_limit") != 0:
+        cluster.wait_until_available()
 
 
 def test_older_rows_survive_an_update_of_a_column_that_joins_the_shard_key(pairs, shop):
@@ -98,7 +102,6 @@ def test_update_of_a_column_that_joins_the_shard_key_survives_with_witness_logs(
             query(connection, "UPDATE t SET amount = amount + 1")
             query(connection, "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)")
             query(connection, "UPDATE t SET amount = amount + 1")
-        cluster.wait_until_available()
         rows = query(connection, "SELECT tag, amount FROM t ORDER BY tag")
         assert rows == [(tag, tag + 2) for tag in range(ROW_COUNT)]
 
