@@ -1,12 +1,10 @@
 """Generates seeded schema changes and writes for a parent and a child in two databases."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 PARENT = "parents.parent"
 CHILD = "children.child"
-# With a NO PAD collation, InnoDB compares the padding of a CHAR column in a foreign key.
-COLLATION = "utf8mb4_general_ci"
 
 
 @dataclass(frozen=True)
@@ -23,6 +21,10 @@ TEXT = TypeFamily(
     ("VARCHAR(4)", "VARCHAR(8)", "CHAR(4)", "CHAR(8)", "VARCHAR(4) COLLATE utf8mb4_bin"),
     ("'a'", "'A'", "'b '", "'b'", "'abcd'", "'c'", "'d'"),
     ("CHAR_LENGTH({0}) <> 1", "{0} <> 'B'", "{0} >= 'a'"),
+)
+# With a NO PAD collation, InnoDB compares the padding of a CHAR column in a foreign key.
+NO_PAD_TEXT = replace(
+    TEXT, types=("VARCHAR(4)", "VARCHAR(8)", "VARCHAR(2)", "VARCHAR(4) COLLATE utf8mb4_0900_bin")
 )
 BYTES = TypeFamily(
     ("VARBINARY(4)", "VARBINARY(8)", "BINARY(4)", "BINARY(8)"),
@@ -50,10 +52,14 @@ ACTIONS = ("", "", "ON DELETE CASCADE", "ON UPDATE CASCADE", "ON DELETE SET NULL
 class SchemaGenerator:
     """Many of its statements fail, because it does not track the definitions or the rows."""
 
-    def __init__(self, seed: int):
+    def __init__(self, seed: int, uses_no_pad_keys: bool = False):
         self._random = random.Random(seed)
         key_family = self._random.choice([TEXT, BYTES, INTEGERS])
         tree_family = self._random.choice([TEXT, TEXT, BYTES, INTEGERS])
+        self._collation = "utf8mb4_general_ci"
+        if uses_no_pad_keys:
+            key_family = tree_family = NO_PAD_TEXT
+            self._collation = "utf8mb4_0900_ai_ci"
         # In the child, `k` references the parent and `up` references `code`.
         self._families = {
             "k": key_family,
@@ -70,9 +76,10 @@ class SchemaGenerator:
     def generate_schema(self) -> list[str]:
         types = {name: family.types[0] for name, family in self._families.items()}
         columns = ", ".join(f"{name} {type_name}" for name, type_name in types.items())
+        databases = ("children", "parents")
         return [
-            *(f"DROP DATABASE IF EXISTS {name}" for name in ("children", "parents")),
-            *(f"CREATE DATABASE {name} COLLATE {COLLATION}" for name in ("children", "parents")),
+            *(f"DROP DATABASE IF EXISTS {name}" for name in databases),
+            *(f"CREATE DATABASE {name} COLLATE {self._collation}" for name in databases),
             f"CREATE TABLE {PARENT} (id INT PRIMARY KEY, k {types['k']} UNIQUE)",
             f"CREATE TABLE {CHILD} (id INT PRIMARY KEY, {columns}, KEY (k), KEY (up), "
             f"UNIQUE unique_code (code), {self._generate_foreign_key('to_parent')}, "

@@ -12,7 +12,9 @@ import pytest
 from tests.cluster.harness import HOST, query, wait_until
 from tests.cluster.schema.schema_generator import CHILD, PARENT, SchemaGenerator
 
-SEED_COUNT = 8
+SEED_COUNT = 12
+# The first and the last of these seeds create a foreign key with ON UPDATE CASCADE.
+NO_PAD_SEEDS = range(18, 22)
 STEP_COUNT = 30
 WRITES_PER_STEP = 6
 ORPHAN_ERROR = 1452
@@ -124,9 +126,9 @@ class Comparison:
         assert list_orphans(self._reference) == []
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("seed", [*range(SEED_COUNT), *NO_PAD_SEEDS])
 def test_changes_and_restores_have_the_effects_that_they_have_in_mysql(cluster, mysql_port, seed):
-    generator = SchemaGenerator(seed)
+    generator = SchemaGenerator(seed, uses_no_pad_keys=seed in NO_PAD_SEEDS)
     choices = random.Random(seed)
     with cluster.connect(seed % 3) as connection, connect_to_mysql(mysql_port) as reference:
         comparison = Comparison(connection, reference)
