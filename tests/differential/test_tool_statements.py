@@ -210,20 +210,28 @@ def test_script_has_the_results_of_mysql(mysql_port, cluster, name):
 
 
 def test_state_changes_are_flagged_as_in_mysql(mysql_port, cluster):
-    def list_flags(port: int) -> list[int]:
+    state_change_entry = b"\x02\x011"
+
+    def list_flags(port: int) -> list[tuple[bool, int | None]]:
         flag = pymysql.constants.CLIENT.SESSION_TRACK
         flags = []
         with pymysql.connect(host=HOST, port=port, user="root", client_flag=flag) as connection:
             for statement in (
                 *("SET @a = 1", "SET session_track_state_change = ON", "DO 1", "SET @a = 2"),
-                *("SET sql_safe_updates = 1", "PREPARE p FROM 'DO 1'", "DROP PREPARE p"),
+                *("SET sql_safe_updates = 1", "PREPARE p FROM 'DO 1'", "BEGIN", "DROP PREPARE p"),
+                "COMMIT",
             ):
                 connection.query(statement)
-                flags.append(connection.server_status & SESSION_STATE_CHANGED)
+                has_entry = state_change_entry in connection._result.message
+                # For these, MySQL sets the status flag with an entry of
+                # session_track_transaction_info, although that variable is OFF.
+                is_boundary = statement in ("BEGIN", "COMMIT")
+                status = None if is_boundary else connection.server_status & SESSION_STATE_CHANGED
+                flags.append((has_entry, status))
         return flags
 
     expected = list_flags(mysql_port)
-    assert any(expected)
+    assert (True, SESSION_STATE_CHANGED) in expected
     assert list_flags(cluster.mysql_ports[0]) == expected
 
 
