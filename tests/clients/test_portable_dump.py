@@ -1,12 +1,19 @@
 """A dump keeps its distribution in Twinleaf, and also loads into MySQL."""
 
-import random
 from pathlib import Path
 
 import pymysql
 import pytest
 
 from tests.cluster.harness import HOST, REPOSITORY_DIRECTORY, query, run_program
+from tests.special_names import (
+    create_named_objects,
+    describe_named_objects,
+    drop_databases,
+    generate_names,
+    insert_default_row,
+    quote_identifier,
+)
 
 LONG_ITEM = " + ".join(["1"] * 20)
 LONG_NAME = "n" * 64
@@ -54,13 +61,9 @@ def test_dump_keeps_a_materialized_view(cluster, connection, database, mysql_por
 
 
 def test_names_stay_names_in_a_dump(cluster, connection, database, mysql_port):
-    # The mysql client removes a backslash before a line feed, also from MySQL's own dumps.
-    fragments = ["*/", "/*", "*", "/", "`", "'", '"', "\\", " \n", "-- ", "#", ";", "é", "語"]
-    generator = random.Random(1)
-    names = ["a*/;CREATE USER intruder;/*", "a/*b", "a*/b"]
-    names += ["".join(generator.choices(fragments, k=6)) + "x" for _ in range(12)]
+    names = ["a*/;CREATE USER intruder;/*", "a/*b", "a*/b", *generate_names(seed=1, name_count=13)]
     for index, name in enumerate(names):
-        key, time = ("`" + text.replace("`", "``") + "`" for text in (name, name + "2"))
+        key, time = quote_identifier(name), quote_identifier(name + "2")
         query(
             connection,
             f"CREATE TABLE t{index} ({key} INT PRIMARY KEY, {time} DATETIME, KEY {key} ({time}),"
@@ -83,6 +86,35 @@ def test_names_stay_names_in_a_dump(cluster, connection, database, mysql_port):
             assert query(target, "SELECT user FROM mysql.user WHERE user = 'intruder'") == []
             assert sorted(row[0] for row in query(target, columns, database)) == sorted(names)
     assert show_tables() == definitions
+
+
+def test_dump_keeps_special_characters_in_all_names_and_values(cluster, mysql_port):
+    names = generate_names(seed=2, name_count=6)
+    options = ["--no-defaults", f"-h{HOST}", "-uroot", "--default-character-set=utf8mb4"]
+
+    def describe_databases(server):
+        for name in names:
+            insert_default_row(server, name)
+        return [describe_named_objects(server, name) for name in names]
+
+    with (
+        cluster.connect() as source,
+        pymysql.connect(host=HOST, port=mysql_port, user="root", autocommit=True) as mysql,
+    ):
+        query(mysql, "CREATE USER IF NOT EXISTS root@'%'")  # The views' definer.
+        query(mysql, "GRANT ALL ON *.* TO root@'%'")
+        try:
+            for name in names:
+                create_named_objects(source, name)
+            dump = run_program("mysqldump", *options, f"-P{source.port}", "-B", "--", *names)
+            expected_descriptions = describe_databases(source)
+            drop_databases(source, names)
+            for target in (source, mysql):
+                run_program("mysql", *options, f"-P{target.port}", input=dump)
+                assert describe_databases(target) == expected_descriptions
+        finally:
+            for server in (source, mysql):
+                drop_databases(server, names)
 
 
 def test_dump_of_all_databases_has_all_rows(start_cluster, mysql_port):
