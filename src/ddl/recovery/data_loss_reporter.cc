@@ -40,6 +40,10 @@ Finding& FindOrAddFinding(DataLossReport& report, Finding::Kind kind, const std:
   return finding;
 }
 
+uint64_t HashBranch(const ReportedBranch& branch) {
+  return HashShardKey(branch.transaction_id) + branch.partition;
+}
+
 // Returns whether the interval is new.
 bool AddInterval(const access::LostInterval& interval, DataLossReport& report) {
   const auto is_same = [&interval](const DataLossReport::Interval& stored) {
@@ -220,6 +224,9 @@ Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branch
     return (!branch.IsCut() && branch.first_write_index.value_or(0) == 0) ||
            tables_.HasChanges(branch);
   };
+  for (const ReportedBranch& branch : branches) {
+    if (branch.first_write_index == 0) next_change_indexes_.erase(HashBranch(branch));
+  }
   if (std::ranges::none_of(branches, is_listed)) return OkStatus();
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer row_table, FindOrCreateRowTable());
   access::DataClient& client = *resources_.data_client;
@@ -231,24 +238,24 @@ Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branch
     if (!is_listed(branch)) continue;
     const bool is_cut = branch.IsCut();
     has_in_doubt_branch |= !is_cut;
+    const std::vector<ReportedChange> changes = tables_.ListChanges(branch);
+    // The keys of the rows must be the same if a later attempt gets other fragments, or none.
+    uint64_t first_index = 0;
+    uint64_t end_index = UINT64_MAX;
+    if (branch.first_write_index) {
+      uint64_t& next_index = next_change_indexes_[HashBranch(branch)];
+      end_index = next_index + changes.size();
+      first_index = std::exchange(next_index, end_index);
+    }
     // Above the limit, a repeated branch only raises the counts.
     uint64_t stored_count = 0;
     if (cut_row_count_ < kMaxCutRowCount) {
-      uint64_t& count =
-          stored_write_counts_[HashShardKey(branch.transaction_id) + branch.partition];
-      const uint64_t end_index =
-          branch.first_write_index ? *branch.first_write_index + branch.writes.size() : UINT64_MAX;
+      uint64_t& count = stored_change_counts_[HashBranch(branch)];
       stored_count = std::exchange(count, std::max(count, end_index));
-      if (stored_count == UINT64_MAX) continue;
     }
-    const std::vector<ReportedChange> changes = tables_.ListChanges(branch);
     for (size_t index = 0; index < std::max<size_t>(changes.size(), 1); ++index) {
       const ReportedChange* change = changes.empty() ? nullptr : &changes[index];
-      // The row's key must not depend on the bounds of the fragments.
-      const uint64_t change_index =
-          branch.first_write_index && change != nullptr
-              ? *branch.first_write_index + (change->write - branch.writes.data())
-              : index;
+      const uint64_t change_index = first_index + index;
       if (change_index < stored_count) continue;
       ++row_counts_[{is_cut ? Finding::CUT_TRANSACTIONS : Finding::IN_DOUBT_TRANSACTIONS,
                      change == nullptr ? 0 : change->table->id}];

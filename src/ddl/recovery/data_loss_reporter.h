@@ -70,7 +70,9 @@ class DataLossReporter {
   catalog::CatalogPointer catalog_;  // That of `tables_`.
   ReportedTables tables_;
   // By the hash of each branch that this object has stored. The maximum stands for a whole branch.
-  absl::flat_hash_map<uint64_t, uint64_t> stored_write_counts_;
+  absl::flat_hash_map<uint64_t, uint64_t> stored_change_counts_;
+  // By the hash of each fragmented branch, the number of changes since its latest first fragment.
+  absl::flat_hash_map<uint64_t, uint64_t> next_change_indexes_;
   std::map<std::pair<Finding::Kind, TableId>, uint64_t> row_counts_;
   uint64_t cut_row_count_ = 0;
   std::set<TableId> loaded_table_ids_;

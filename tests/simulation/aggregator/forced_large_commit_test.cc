@@ -174,5 +174,51 @@ TEST_F(LateReportTest, WholeTransactionIsNotCutAfterTheForcedLogIsDeleted) {
             "2");
 }
 
+// Like a leaf of release 0.4.0, one with a large `staged_part_size` sends no fragments.
+TEST_F(LateReportTest, RepeatedScanWithoutFragmentsListsEachRowOnce) {
+  simulation::ClusterOptions options{
+      .aggregator_count = 5,
+      .leaf_count = 6,
+      .partition_count = 6,
+      .engine = {.max_small_branch_size = 512, .max_unstaged_size = 4096, .staged_part_size = 4096},
+      .witness_log_limit = 0};
+  options.replication.log_retention_size = 64 << 20;
+  StartSqlCluster(options);
+  lost_leaf_ = &cluster_->GetPrimary(0);
+  stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
+  // Most partitions have writes of this table that the report omits.
+  Execute("CREATE REFERENCE TABLE settings (id INT PRIMARY KEY)");
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, note TEXT)");
+  StopFirstLeaf();
+  Execute("BEGIN");
+  Execute("INSERT INTO settings VALUES (1), (2), (3)");
+  Execute(
+      "INSERT INTO t WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r "
+      "WHERE n < 600) SELECT n, REPEAT('n', 20000) FROM r");
+  Execute("COMMIT");
+  cluster_->RunFor(5s);
+  LoseSecondLeaf();
+  const std::vector other_pair = {&FindLeafOfOtherPair(),
+                                  cluster_->FindPartner(FindLeafOfOtherPair())};
+  for (SimulatedNode* leaf : other_pair) leaf->Kill();
+  cluster_->RunFor(3s);
+  Execute(fmt::format("DETACH LEAF '{}' FORCE", lost_leaf_->name()));
+  cluster_->RunFor(20s);
+  for (SimulatedNode* leaf : cluster_->leaves()) {
+    if (leaf == lost_leaf_) continue;
+    leaf->options().engine.staged_part_size = 64 << 20;
+    if (std::ranges::count(other_pair, leaf) != 0) continue;
+    leaf->Kill();
+    cluster_->StartNode(*leaf);
+    cluster_->RunFor(5s);
+  }
+  for (SimulatedNode* leaf : other_pair) cluster_->StartNode(*leaf);
+  cluster_->RunFor(20s);
+  const std::string count = Query("SELECT COUNT(*) FROM t");
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT row_key) FROM twinleaf_recovery.force_1 WHERE "
+                  "table_name = 't'"),
+            count + "," + count);
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
