@@ -433,6 +433,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An outage or FORCE left storage that nothing deleted](bugs/fixed/recovery/force-leaks-storage.md)
 - [FORCE left indexes and reference tables inconsistent](bugs/fixed/recovery/force-leaves-inconsistent-tables.md)
 - [FORCE left stale generated values](bugs/fixed/recovery/force-left-stale-generated-values.md)
+- [`FORCE` listed rows twice if only one of its scans got fragments](bugs/fixed/recovery/force-lists-rows-twice-during-upgrade.md)
 - [`FORCE` listed whole transactions as cut once the forced copy had lost its log](bugs/fixed/recovery/force-lists-whole-commits-after-log-loss.md)
 - [FORCE listed a whole commit of over 64 partitions as cut](bugs/fixed/recovery/force-lists-whole-wide-commit-as-cut.md)
 - [FORCE lost or doubled rows whose key was updated](bugs/fixed/recovery/force-loses-moved-rows.md)
