@@ -31,6 +31,13 @@ CASES = [
         "SELECT ROUND(price * 1e4) FROM t",
     ),
     make_case(
+        "definition-with-two-emojis",
+        known_bug("journal/bugs/open/definition-takes-emojis-as-equal.md"),
+        "CREATE TABLE t (d DATE, is_equal BOOL AS (DATE_FORMAT(d, '😀') = DATE_FORMAT(d, '😁')))",
+        "INSERT INTO t (d) VALUES ('2020-01-01')",
+        "SELECT is_equal FROM t",
+    ),
+    make_case(
         "checksum-with-address-test",
         known_bug("journal/bugs/open/checksum-of-some-expression-indexes.md"),
         "CREATE TABLE t (address CHAR(15) NOT NULL, KEY ((IS_IPV4(address))))",

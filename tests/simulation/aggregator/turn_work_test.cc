@@ -36,7 +36,10 @@ class TurnWorkTest : public ClusterFixture {
     EXPECT_THAT(Query(sql), testing::Not(testing::StartsWith("ERROR"))) << sql.substr(0, 100);
     cluster_->RunFor(2s);
     const simulated_io::TurnWork work = simulated_io::TakeMaxTurnWork();
+    // Sanitizer builds count no allocations, and some statements touch no row.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
     EXPECT_GT(work.unit_count, 0);
+#endif
     EXPECT_LE(work.unit_count, kMaxUnitCount) << sql.substr(0, 100);
     EXPECT_EQ(work.blocking_read_count, 0) << sql.substr(0, 100);
   }
