@@ -125,6 +125,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
+- [A definition takes two formatted texts with different emojis as equal (open)](bugs/open/definition-takes-emojis-as-equal.md)
 - [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
 - [Row expiration resumes before a long interruption of a load has ended (open)](bugs/open/expiration-during-late-load.md)
 - [Nine fault scenarios failed on 240 nodes (partly open)](bugs/open/fault-scenarios-on-240-nodes.md)
