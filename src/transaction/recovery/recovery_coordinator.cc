@@ -228,6 +228,8 @@ class DecisionRound {
     if (!decision.is_in_doubt) return OkStatus();
     PartitionEntries entries;
     AddBranches(id, transaction, decision, entries);
+    for (auto& [partition, entry] : entries)
+      entry.mutable_transactions(0)->set_first_write_index(0);
     const auto outcome = decision.state == Transaction::COMMITTED
                              ? ReportedBranch::Outcome::kCommittedInDoubt
                              : ReportedBranch::Outcome::kRolledBackInDoubt;

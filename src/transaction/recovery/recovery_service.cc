@@ -181,9 +181,13 @@ void RecoveryService::AddBranchWrites(const Branch& branch, const Request& reque
   }
   if (write_set->spilled_runs == nullptr) return;
   answer.set_first_write_index(position.first_write_index());
+  // A master of release 0.4.0 sets no position, and lists only the first fragment.
+  constexpr size_t kSingleFragmentSize = size_t{8} << 20;
+  const size_t fragment_size = position.has_first_write_index()
+                                   ? shard_->options.max_unstaged_size / 4
+                                   : kSingleFragmentSize;
   io::RunOnWorker(*shard_->environment.workers, [&] {
-    SpilledWriteReader reader(write_set->spilled_runs, shard_->options.max_unstaged_size / 4,
-                              position.next_key());
+    SpilledWriteReader reader(write_set->spilled_runs, fragment_size, position.next_key());
     // The decision must not depend on the rows of a damaged disk.
     const std::string batch = reader.ReadBatch().value_or("");
     AddWrites(batch, request, answer);

@@ -171,6 +171,7 @@ struct ScriptedCluster::Node {
   std::unique_ptr<Engine> engine;
   std::unique_ptr<Coordinator> coordinator;
   std::unique_ptr<recovery::WithdrawalRegistry> withdrawals;
+  std::optional<recovery::RecoveryClient> recovery_client;
   std::unique_ptr<ClockServer> clock_server;
   io::FiberGroup fibers;
 };
@@ -262,6 +263,11 @@ simulated_io::Host& ScriptedCluster::GetHost(NodeId node_id) {
 
 Coordinator& ScriptedCluster::GetCoordinator(int aggregator) {
   return *GetNode(GetAggregatorId(aggregator)).coordinator;
+}
+
+recovery::RecoveryClient& ScriptedCluster::CreateRecoveryClient(int aggregator) {
+  Node& node = GetNode(GetAggregatorId(aggregator));
+  return node.recovery_client.emplace(node.environment, &node.transport, &node.control);
 }
 
 void ScriptedCluster::StartFiber(int aggregator, Task task) {

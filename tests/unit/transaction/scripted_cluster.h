@@ -13,6 +13,7 @@
 #include "transaction/clock/clock_server.h"
 #include "transaction/coordinator/coordinator.h"
 #include "transaction/participant/engine.h"
+#include "transaction/recovery/recovery_client.h"
 
 namespace twinleaf::transaction {
 
@@ -40,6 +41,8 @@ class ScriptedCluster {
   // Runs `task` on a fiber of `aggregator`.
   void StartFiber(int aggregator, Task task);
   Coordinator& GetCoordinator(int aggregator);
+  // The result takes over the replies that the coordinator of `aggregator` would get.
+  recovery::RecoveryClient& CreateRecoveryClient(int aggregator);
 
   // Without this call, every snapshot is pinned. One snapshot then starts a generation.
   void AddClockServers();

@@ -11,6 +11,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/node_memory.h"
 #include "tests/unit/transaction/scripted_cluster.h"
+#include "transaction/recovery/leaf_requests.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -144,6 +145,33 @@ TEST(SpilledTransactionTest, PreparedBranchKeepsExactlyItsLocksAfterAFailover) {
   cluster.SetLogPaused(1, false);
   ASSERT_EQ(Describe(writer.Wait(commit)), "ok");
   EXPECT_EQ(Describe(other.Run({Add(0, MakeKey(0), 1)})), "k000=2");
+}
+
+// A master of release 0.4.0 never requests a second fragment.
+TEST(SpilledTransactionTest, PreparedBranchIsFragmentedOnlyOnRequest) {
+  using recovery::Request;
+  ScriptedCluster cluster(1, {.max_unspilled_size = 300, .max_unstaged_size = 1024});
+  ScriptedClient writer(&cluster);
+  writer.Begin();
+  ASSERT_EQ(Describe(writer.Run(MakePuts(0, 20, std::string(100, 'x')))), "");
+  ASSERT_EQ(Describe(writer.Run({Put(1, "k", "1")})), "");
+  cluster.SetLogPaused(1, true);
+  const auto commit = writer.StartCommit();
+  cluster.simulator().RunFor(200ms);
+  std::vector<int> write_counts;
+  cluster.StartFiber(1, [&] {
+    recovery::RecoveryClient& client = cluster.CreateRecoveryClient(1);
+    const std::vector<std::string> key_prefixes = {"k"};
+    recovery::PartitionEntries entries = {{0, {}}};
+    entries[0] = AskPrimaries(client, Request::LIST_BRANCHES, entries).value().partitions(0);
+    for (const bool requests_fragment : {false, true}) {
+      if (requests_fragment) entries[0].mutable_transactions(0)->set_first_write_index(0);
+      const auto reply = AskPrimaries(client, Request::FREEZE_BRANCHES, entries, key_prefixes);
+      write_counts.push_back(reply.value().partitions(0).transactions(0).writes_size());
+    }
+  });
+  cluster.simulator().RunFor(1s);
+  EXPECT_EQ(write_counts, std::vector({20, 3}));
 }
 
 TEST(SpilledTransactionTest, FailedDiskGivesARetryableError) {
