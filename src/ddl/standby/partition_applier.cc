@@ -43,6 +43,11 @@ bool IsCopied(std::string_view key) {
   return access::GetStorageId(key) < catalog::kFirstTemporaryId;
 }
 
+uint64_t GetClosedTimestamp(const storage::Metadata& metadata) {
+  const transaction::MetadataKey key(MetadataKind::kClosed);
+  return FindMetadata<uint64_t>(metadata, key).value_or(0);
+}
+
 // Limits how many tasks of a job thread run at a time. The destructor releases the slot.
 class TaskSlot {
  public:
@@ -104,10 +109,13 @@ class PartitionApplier {
     return batch_.Commit(progress_);
   }
 
-  Status LoadBaseCopy() {
+  archive::BaseCopy GetBaseCopy() const {
     const StandbyTask::BaseCopy& name = task_.base_copy();
-    const archive::BaseCopy copy{
-        partition_, name.timeline(), {name.epoch(), name.lsn()}, name.wall_time()};
+    return {partition_, name.timeline(), {name.epoch(), name.lsn()}, name.wall_time()};
+  }
+
+  Status LoadBaseCopy() {
+    const archive::BaseCopy copy = GetBaseCopy();
     TL_ASSIGN_OR_RETURN(auto reader, archive::BaseCopyReader::Open(files_.location(), copy));
     if (progress_.is_copy_loaded() || progress_.timeline() != copy.timeline ||
         progress_.copy_lsn() != copy.position.lsn || progress_.copy_wall_time() != copy.wall_time) {
@@ -137,8 +145,7 @@ class PartitionApplier {
     progress_.set_copy_wall_time(copy.wall_time);
     progress_.clear_copy_offset();
     progress_.clear_is_copy_loaded();
-    const transaction::MetadataKey closed_key(MetadataKind::kClosed);
-    progress_.set_applied_timestamp(FindMetadata<uint64_t>(metadata, closed_key).value_or(0));
+    progress_.set_applied_timestamp(GetClosedTimestamp(metadata));
     progress_.set_applied_lsn(copy.position.lsn);
     progress_.clear_pass_timestamp();
   }
@@ -175,10 +182,15 @@ class PartitionApplier {
   }
 
   Status VerifyLog() const {
-    archive::RangeReader reader(files_, {task_.runs().begin(), task_.runs().end()},
-                                progress_.applied_timestamp(), read_limit_);
-    for (uint64_t timestamp = progress_.applied_timestamp();
-         timestamp < task_.target_timestamp();) {
+    uint64_t timestamp = progress_.applied_timestamp();
+    if (task_.has_base_copy()) {
+      TL_ASSIGN_OR_RETURN(const auto copy_reader,
+                          archive::BaseCopyReader::Open(files_.location(), GetBaseCopy()));
+      timestamp = GetClosedTimestamp(copy_reader.metadata());
+    }
+    archive::RangeReader reader(files_, {task_.runs().begin(), task_.runs().end()}, timestamp,
+                                read_limit_);
+    while (timestamp < task_.target_timestamp()) {
       TL_RETURN_IF_ERROR(attempt_.check_cancellation());
       TL_RETURN_IF_ERROR(ReadNextRecord(reader));
       TL_ASSIGN_OR_RETURN(const auto record, transaction::DecodeRecord(reader.payload()));

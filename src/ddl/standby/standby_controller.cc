@@ -95,10 +95,8 @@ Status StandbyController::RunRound() {
 // first.
 Status StandbyController::VerifyLogs(const StandbyRound& round, uint64_t term) {
   if (GetClusterState().cluster_version() < cluster_version::kSafetyFixes) return OkStatus();
-  std::vector<StandbyTask> tasks;
-  for (const StandbyTask& task : round.tasks) {
-    if (!task.has_base_copy()) tasks.emplace_back(task).set_is_verification(true);
-  }
+  std::vector<StandbyTask> tasks = round.tasks;
+  for (StandbyTask& task : tasks) task.set_is_verification(true);
   return RunTasks(tasks, term);
 }
 

@@ -357,6 +357,25 @@ TEST_F(StandbyTest, StaysPromotableBeforeALostObject) {
             "4,1,1");
 }
 
+TEST_F(StandbyTest, StaysPromotableBeforeALostObjectThatFollowsItsBaseCopy) {
+  StartSource();
+  CreateBank();
+  cluster_->RunFor(2s);
+  const std::vector<std::string> earlier_paths = ListArchiveFiles("/log-");
+  for (int i = 0; i < 6; ++i) {
+    Execute("UPDATE accounts SET balance = balance + 1");
+    cluster_->RunFor(1s);
+  }
+  std::vector<std::string> paths;
+  std::ranges::set_difference(ListArchiveFiles("/log-"), earlier_paths, std::back_inserter(paths));
+  ASSERT_EQ(bucket_->RemoveFile(paths.at(2)), OkStatus());
+  SwitchToNewStandby();
+  cluster_->RunFor(3s);
+  PromoteStandby();
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT balance), MAX(balance) < 6 FROM accounts"),
+            "4,1,1");
+}
+
 TEST_F(StandbyTest, LostRecoveryPointIsReportedAndReplaced) {
   StartSource();
   CreateBank();

@@ -8,8 +8,9 @@
 ever undone.
 
 **Fix.** From cluster version 6, each round first reads the log of every partition. That marks a lost object, and the next round
-chooses a point before it.
+chooses a point before it. A partition that needs a base copy reads the log after that copy; the first fix had omitted those.
 
 **Cost.** A standby reads each object twice.
 
-**Test.** `StandbyTest.StaysPromotableBeforeALostObject`.
+**Tests.** `StandbyTest.StaysPromotableBeforeALostObject` and
+`StandbyTest.StaysPromotableBeforeALostObjectThatFollowsItsBaseCopy`.
