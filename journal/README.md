@@ -461,6 +461,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The scenario `leaf-old-disk-forced` failed by chance on a documented exception](bugs/fixed/recovery/forced-scenario-meets-locked-rows.md)
 - [A load, restore or backup reported success after a FORCE](bugs/fixed/recovery/job-across-force.md)
 - [A leaf without its identity file deleted the last copies](bugs/fixed/recovery/lost-identity.md)
+- [A master of release 0.4.0 listed fewer rows in doubt once its leaves were upgraded](bugs/fixed/recovery/old-master-gets-one-small-fragment.md)
 - [Two records had the same log position](bugs/fixed/recovery/position-reuse.md)
 - [Three kinds of read could be rolled back by an old disk](bugs/fixed/recovery/reads-without-positions.md)
 - [The repair of a reference table waited for the pair of partition 0](bugs/fixed/recovery/reference-repair-needs-first-partition.md)
