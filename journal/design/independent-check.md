@@ -298,3 +298,16 @@ Three independent model-run tests examined commit ed120bd6, and eight more attac
 | The fixes | Their code, and runs beside nodes of 0.4.0 | About 30 regressions and gaps, most of which were repaired |
 
 Those repairs were not attacked again. Of the leads above, the first and the third were reproduced and fixed, and the second was refuted.
+
+### The third check of release 0.4.1
+
+Three independent model-run tests examined commit cc94f8ba, and six more attacked the fixes that followed.
+
+| Part | Work | Result |
+|---|---|---|
+| Client histories | 301 spilled commits and about 145,000 checked reads under about 120 faults, 58 power cuts during salvages, and about 130 schema jobs | 7 bugs, six of them in `FORCE` |
+| Backups, the archive and standbys | About 2,700 faults of S3, 97 restores of moments, and 589 dumps | 10 bugs |
+| Clients and SQL | About 220,000 statements compared with MySQL, and about 400 comparisons of replicas and channels | 5 bugs |
+| The fixes | Their code, and runs beside nodes of 0.4.0 | At least 17 regressions, all but one of which were repaired |
+
+The machine was overloaded, so these tests say nothing about time limits. The repairs were not attacked again.
