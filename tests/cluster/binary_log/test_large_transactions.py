@@ -1,5 +1,7 @@
 """Transactions that are larger than the memory of an aggregator."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from tests.cluster.binary_log.replica import (
@@ -65,6 +67,29 @@ def test_abandoned_readers_do_not_fill_the_memory_of_a_leaf(start_cluster):
     for _ in range(50):
         read_log(cluster.mysql_ports[0], file_name, f"--stop-position={offset + 1}")
     assert cluster.get_peak_memory("leaf-0") - initial_memory < 100 << 20
+
+
+@known_bug("journal/bugs/open/recent-cursors-exceed-memory.md", is_deterministic=False)
+def test_frequent_readers_keep_a_leaf_within_its_memory_limit(start_cluster):
+    cluster = start_cluster(
+        aggregators=1, leaves=2, threads=2, partitions=16, memory_limit="256MiB"
+    )
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, body TEXT)")
+        query(connection, "SET GLOBAL log_bin = ON")
+        file_name, offset, _ = get_position(connection)
+        for first_id in range(0, 40000, 5000):
+            values = ",".join(f"({first_id + i}, REPEAT('x', 960))" for i in range(5000))
+            query(connection, f"INSERT INTO shop.t VALUES {values}")
+    option = f"--stop-position={offset + 1}"
+    with ThreadPoolExecutor(16) as executor:
+        port = cluster.mysql_ports[0]
+        reads = [executor.submit(read_log, port, file_name, option) for _ in range(160)]
+    # Refusing some readers would be a valid way to keep the limit.
+    assert any(read.exception() is None for read in reads)
+    peak_mib = max(cluster.get_peak_memory(leaf) for leaf in ("leaf-0", "leaf-1")) >> 20
+    assert_known_bug_fixed(peak_mib <= 256, f"a leaf has used {peak_mib} MiB")
 
 
 @pytest.mark.parametrize(
