@@ -16,6 +16,10 @@ average of 60 to 280, and stalled its disk for 3 to 4 s several times. So gaps a
 | `leaf-old-disk-forced` | The same | No such error, but **an outage of 16 s** during the repair of tables |
 | `everything-kill-old-disk` | An outage of 11.6 s in one of two runs | Passes, with 1.3 s |
 
+On the idle machine, commit 3107ea79 then ran each once, in one cluster. The three `heavy-*` scenarios failed, in the table's order, with gaps
+of 0.33, 0.28 and 0.66 s, at 89, 98 and 80% of the memory limit and without errors. The others passed. `leaf-old-disk-forced` had an
+outage of 6.9 s. The run took 18 minutes and about 25 GB of disk.
+
 **Causes.** The checker's clients rewrite 32 rows of one pair over a thousand times per second, and each write lengthens its
 row. In a long scenario, they are the heaviest writers. That probably filled the [history of
 snapshots](../fixed/limits/snapshot-history-memory.md), which now has a limit. It also stalls the row stores of that pair, where a memtable has 2 MiB:
