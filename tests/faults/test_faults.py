@@ -14,6 +14,9 @@ from tests.cluster.harness import REPOSITORY_DIRECTORY, run_program
 from tests.conftest import FIRST_PORT
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
+# The known stalls last under 1 s. A gap that exceeds the target of a failover is a new bug.
+MAX_KNOWN_GAP_SECONDS = 2
+
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces needs root")
 
 
@@ -147,4 +150,6 @@ def test_cached_reads_continue_while_the_disk_stalls(tmp_path):
 def test_heavy_client_disturbs_no_others(scenario, tmp_path):
     checks, output = run_scenarios([scenario], tmp_path)
     assert checks <= {"gap"}, output
+    result, *_ = json.loads((tmp_path / "results.json").read_text())
+    assert result["figures"]["outage_s"] < MAX_KNOWN_GAP_SECONDS, output
     assert_known_bug_fixed(not checks, output)
