@@ -138,7 +138,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A replica's table is incomplete while its rows are numbered (open)](bugs/open/numbering-truncates-table-of-replica.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
-- [Readers that connect at a high rate take a leaf past its memory limit (open)](bugs/open/recent-cursors-exceed-memory.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
@@ -344,6 +343,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Overlapping range locks took uncounted memory](bugs/fixed/limits/range-lock-memory.md)
 - [Many waiters for a range stalled their leaf](bugs/fixed/limits/range-waiters-stall-leaf.md)
 - [A rebuild of large rows took the only copy to twice its memory limit](bugs/fixed/limits/rebuild-memory.md)
+- [Readers that connected at a high rate took a leaf past its memory limit](bugs/fixed/limits/recent-cursors-exceed-memory.md)
 - [Searches of long texts that worked in 0.4.0 got error 3699](bugs/fixed/limits/regex-lost-step-margin.md)
 - [One REGEXP_REPLACE caused a failover](bugs/fixed/limits/regexp-replace-failover.md)
 - [A leaf shed statements without overload](bugs/fixed/limits/request-limit-sustains-itself.md)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 
 #include "base/cluster_version.h"
 #include "base/errors.h"
@@ -128,8 +129,11 @@ StatusOr<LogChunk> LogDirectory::ReadChunk(uint64_t salt, LogOffset start,
   }
   LogChunk chunk{.end = start};
   std::string_view input = bytes;
+  size_t records_size = 0;
   while (const std::optional<Frame> frame = ParseFrame(ComputeFrameTag(salt, chunk.end), input)) {
-    chunk.records.append(frame->records);
+    // The records are joined in the same buffer, and overwrite only frames that are parsed.
+    std::memmove(bytes.data() + records_size, frame->records.data(), frame->records.size());
+    records_size += frame->records.size();
     chunk.frame_sizes.emplace_back(frame->number, frame->records.size());
     chunk.end.offset += frame->padded_size;
     input.remove_prefix(frame->padded_size);
@@ -138,6 +142,8 @@ StatusOr<LogChunk> LogDirectory::ReadChunk(uint64_t salt, LogOffset start,
     return MakeError(errors::kCorruption, "{} has no valid frame at offset {}",
                      GetSegmentPath(start.segment), start.offset);
   }
+  bytes.resize(records_size);
+  chunk.records = std::move(bytes);
   return chunk;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/node_memory.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -314,7 +315,10 @@ void LogWriter::ReadChunk(LogOffset start, ChunkCallback callback, std::optional
         return OkStatus();
       },
       [chunk, callback = std::move(callback)](const Status&) mutable {
+        const size_t size = chunk->ok() ? (*chunk)->records.capacity() : 0;
         callback(std::move(*chunk));
+        // Releases make the node purge its allocator. Each worker would keep the freed pages.
+        MemoryReservation().ForceResize(size);
       });
 }
 

@@ -18,7 +18,6 @@ using topology::ChangeLogReply;
 using topology::ChangeLogRequest;
 
 constexpr Duration kCursorTimeout = std::chrono::seconds(15);
-constexpr size_t kMaxConcurrentReadCount = 4;
 constexpr size_t kMaxPageSize = 512 << 10;
 constexpr int kMaxReadCountPerPage = 8;
 
@@ -36,6 +35,19 @@ bool IsNeeded(const Record& record, Timestamp start_timestamp) {
     default:
       return false;
   }
+}
+
+// Returns this thread's share of the node's memory budget.
+size_t GetShardBudget(const ShardState& shard) {
+  const topology::ClusterMapPointer map = shard.control->GetMap();
+  const topology::Node* node = map->FindNode(shard.transport->GetLocalEndpoint().node_id);
+  return GetMemoryBudget() / (node == nullptr ? 1 : std::max<size_t>(node->shard_count(), 1));
+}
+
+size_t GetMaxConcurrentReadCount(const ShardState& shard) {
+  // A read holds a chunk of the log, its page and the encoded reply, of a few MiB each.
+  constexpr size_t kBudgetPerRead = size_t{32} << 20;
+  return std::clamp<size_t>(GetShardBudget(shard) / kBudgetPerRead, 1, 4);
 }
 
 }  // namespace
@@ -64,6 +76,7 @@ class ChangeLogService::LogCursor {
     for (size_t size = 0; !queued_pages_.empty() && size < kMaxPageSize;
          queued_pages_.pop_front()) {
       size += queued_pages_.front().image_piece().size();
+      has_sent_records_ |= !queued_pages_.front().records().empty();
       *reply.add_partitions() = std::move(queued_pages_.front());
     }
     reply.set_has_more_records(!is_at_end_ || !queued_pages_.empty());
@@ -71,6 +84,9 @@ class ChangeLogService::LogCursor {
     for (const ChangeLogReply::Partition& page : queued_pages_)
       buffered_size += page.image_piece().size() + page.records().size();
   }
+
+  // Returns whether a reader that opens the cursor again continues at a later record.
+  bool HasAdvanced() const { return has_sent_records_ && queued_pages_.empty(); }
 
   bool is_reading = false;
   bool was_used = true;  // Since the last RemoveIdleCursors().
@@ -165,10 +181,13 @@ class ChangeLogService::LogCursor {
   std::deque<ChangeLogReply::Partition> queued_pages_;
   size_t page_size_ = 0;
   bool is_at_end_ = false;
+  bool has_sent_records_ = false;
 };
 
 ChangeLogService::ChangeLogService(ShardState* shard, LogCloser* closer)
-    : shard_(shard), closer_(closer), fibers_(shard->environment.loop, kMaxConcurrentReadCount) {
+    : shard_(shard),
+      closer_(closer),
+      fibers_(shard->environment.loop, GetMaxConcurrentReadCount(*shard)) {
   shard->transport->SetHandler(rpc::Service::kChangeLog,
                                [this](const rpc::Message& message) { HandleRequest(message); });
   const auto update_policy = [this, shard] {
@@ -216,18 +235,27 @@ void ChangeLogService::LimitCursorMemory() {
   constexpr size_t kBudgetDivisor = 64;
   // A reader that gets no records asks again at once, so it keeps its cursor until it has some.
   constexpr Duration kMinIdleTime = std::chrono::milliseconds(200);
+  // Opening a cursor again reads up to a segment twice, which only many readers should pay for.
+  constexpr size_t kMinBufferingCount = 4;
   std::vector<std::pair<MonotonicTime, uint64_t>> idle_cursors;
   size_t size = 0;
-  const MonotonicTime now = shard_->clock.GetMonotonicTime();
+  size_t buffering_count = 0;
   for (const auto& [id, cursor] : cursors_) {
+    if (cursor->buffered_size == 0) continue;
     size += cursor->buffered_size;
-    if (cursor->buffered_size > 0 && !cursor->is_reading && now - cursor->reply_time > kMinIdleTime)
-      idle_cursors.emplace_back(cursor->reply_time, id);
+    ++buffering_count;
+    if (!cursor->is_reading) idle_cursors.emplace_back(cursor->reply_time, id);
   }
   std::ranges::sort(idle_cursors);
+  const MonotonicTime now = shard_->clock.GetMonotonicTime();
   for (const auto& [reply_time, id] : idle_cursors) {
     if (size <= GetMemoryBudget() / kBudgetDivisor) return;
-    size -= cursors_.extract(id).mapped()->buffered_size;
+    const bool is_overloaded =
+        buffering_count > kMinBufferingCount && size > GetShardBudget(*shard_) / 2;
+    if (now - reply_time > kMinIdleTime || (is_overloaded && cursors_.at(id)->HasAdvanced())) {
+      size -= cursors_.extract(id).mapped()->buffered_size;
+      --buffering_count;
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 """Transactions that are larger than the memory of an aggregator."""
 
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -69,8 +70,8 @@ def test_abandoned_readers_do_not_fill_the_memory_of_a_leaf(start_cluster):
     assert cluster.get_peak_memory("leaf-0") - initial_memory < 100 << 20
 
 
-@known_bug("journal/bugs/open/recent-cursors-exceed-memory.md", is_deterministic=False)
-def test_frequent_readers_keep_a_leaf_within_its_memory_limit(start_cluster):
+def start_small_cluster_with_log(start_cluster):
+    """Returns the cluster, and the file and the offset at which 40 MB of rows start."""
     cluster = start_cluster(
         aggregators=1, leaves=2, threads=2, partitions=16, memory_limit="256MiB"
     )
@@ -82,14 +83,37 @@ def test_frequent_readers_keep_a_leaf_within_its_memory_limit(start_cluster):
         for first_id in range(0, 40000, 5000):
             values = ",".join(f"({first_id + i}, REPEAT('x', 960))" for i in range(5000))
             query(connection, f"INSERT INTO shop.t VALUES {values}")
+    return cluster, file_name, offset
+
+
+def test_frequent_readers_keep_a_leaf_within_its_memory_limit(start_cluster):
+    cluster, file_name, offset = start_small_cluster_with_log(start_cluster)
     option = f"--stop-position={offset + 1}"
     with ThreadPoolExecutor(16) as executor:
         port = cluster.mysql_ports[0]
         reads = [executor.submit(read_log, port, file_name, option) for _ in range(160)]
     # Refusing some readers would be a valid way to keep the limit.
     assert any(read.exception() is None for read in reads)
-    peak_mib = max(cluster.get_peak_memory(leaf) for leaf in ("leaf-0", "leaf-1")) >> 20
-    assert_known_bug_fixed(peak_mib <= 256, f"a leaf has used {peak_mib} MiB")
+    assert max(cluster.get_peak_memory(leaf) for leaf in ("leaf-0", "leaf-1")) <= 256 << 20
+
+
+def test_readers_whose_cursors_are_dropped_get_the_same_events(start_cluster, tmp_path):
+    cluster, file_name, _ = start_small_cluster_with_log(start_cluster)
+
+    def compute_checksum(index):
+        read_log(cluster.mysql_ports[0], file_name, "--raw", f"--result-file={tmp_path}/{index}-")
+        paths = sorted(tmp_path.glob(f"{index}-*"))
+        events = b"".join(path.read_bytes() for path in paths)
+        for path in paths:
+            path.unlink()
+        return len(events), zlib.crc32(events)
+
+    expected_checksum = compute_checksum(0)
+    assert expected_checksum[0] > 38_000_000
+    with ThreadPoolExecutor(16) as executor:
+        reads = [executor.submit(compute_checksum, index) for index in range(16)]
+    # The aggregator refuses readers when its own memory is short.
+    assert {read.result() for read in reads if read.exception() is None} == {expected_checksum}
 
 
 @pytest.mark.parametrize(
