@@ -167,6 +167,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A gap without a failed request renewed no base copy](bugs/fixed/archive/gap-keeps-base-copy.md)
 - [With many streams, a failover stopped the archive and restores timed out](bugs/fixed/archive/inventory-of-many-streams.md)
 - [The end of the archive could not be restored while the cluster clock ran](bugs/fixed/archive/listed-end-is-refused.md)
+- [Nothing found a base copy that the storage had damaged](bugs/fixed/archive/lost-base-copy.md)
 - [One lost log object made a standby unpromotable](bugs/fixed/archive/lost-object-blocks-promotion.md)
 - [Release 0.4.0 restored the backups of a finalized cluster](bugs/fixed/archive/old-release-restores-newer-backup.md)
 - [A promotion cancelled an upgrade job for good](bugs/fixed/archive/promotion-cancels-upgrade-job.md)

@@ -186,19 +186,18 @@ void Archiver::CheckBaseCopies() {
     return writer == writer_ && writer->IsPrimary(id);
   };
   bool is_due = false;
-  std::vector<PartitionId> partitions;
+  const std::vector<PartitionId> partitions = ListPrimaries();
   std::erase_if(copy_check_times_, [&](const auto& entry) { return !is_primary(entry.first); });
-  for (PartitionId id = 0; id < resources_.control->GetMap()->partition_count(); ++id) {
-    if (!is_primary(id)) continue;
-    partitions.push_back(id);
+  for (const PartitionId id : partitions) {
     is_due |= copy_check_times_.try_emplace(id, now + kFirstCopyCheckDelay).first->second <= now;
   }
   if (!is_due) return;
   const Duration max_age = GetMaxCopyAge(settings_);
   for (auto& [id, time] : copy_check_times_) time = now + std::min(kCopyCheckPeriod, max_age);
   const StatusOr<ArchiveFiles> files = LocateFiles();
+  const std::vector<BaseCopy> lost_copies = copy_verifier_.ListLostCopies();
   const Status status = files.ok() ? RenewBaseCopies(resources_, *files, writer_->stream_id(),
-                                                     max_age, partitions, is_primary)
+                                                     max_age, partitions, lost_copies, is_primary)
                                    : files.status();
   if (status.ok()) return;
   copy_check_times_.clear();
@@ -214,6 +213,7 @@ Status Archiver::MaintainArchive() {
   TL_RETURN_IF_ERROR(files.CheckOwner(resources_.control->GetMap()->state().cluster_id()));
   const StatusOr<bool> has_found_loss = VerifyObjects(files);
   Status status = has_found_loss.status();
+  status.Update(VerifyBaseCopies(files));
   if (!is_maintainer && !has_found_loss.value_or(false)) return status;
   TL_ASSIGN_OR_RETURN(const Inventory inventory, files.ReadInventory());
   status.Update(RecordGaps(files, inventory));
@@ -230,6 +230,17 @@ StatusOr<bool> Archiver::VerifyObjects(const ArchiveFiles& files) {
            !writer_->IsPrimary(XXH3_64bits(name.data(), name.size()) % partition_count);
   });
   return verifier_.VerifyNextObjects(files, streams, kVerificationLimits);
+}
+
+Status Archiver::VerifyBaseCopies(const ArchiveFiles& files) {
+  const uint64_t cluster_id = resources_.control->GetMap()->state().cluster_id();
+  TL_ASSIGN_OR_RETURN(
+      const bool has_found_loss,
+      copy_verifier_.VerifyNextBlocks(files, cluster_id, ListPrimaries(), kVerificationLimits));
+  if (!has_found_loss) return OkStatus();
+  ++resources_.statistics->failure_count;
+  AdvanceCopyCheck();
+  return OkStatus();
 }
 
 Status Archiver::DeleteExpiredObjects(const ArchiveFiles& files, const Inventory& inventory) {
@@ -270,6 +281,14 @@ Status Archiver::RecordGaps(const ArchiveFiles& files, const Inventory& inventor
 StatusOr<ArchiveFiles> Archiver::LocateFiles() const {
   return ArchiveFiles::Locate(resources_.environment, resources_.storage_options,
                               ReadSettings(resources_.control->GetMap()->state().catalog()));
+}
+
+std::vector<PartitionId> Archiver::ListPrimaries() const {
+  std::vector<PartitionId> partitions;
+  for (PartitionId id = 0; id < resources_.control->GetMap()->partition_count(); ++id) {
+    if (writer_ != nullptr && writer_->IsPrimary(id)) partitions.push_back(id);
+  }
+  return partitions;
 }
 
 }  // namespace twinleaf::archive

@@ -5,7 +5,9 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <vector>
 
+#include "archive/base_copy_verifier.h"
 #include "archive/lost_objects.h"
 #include "archive/stream_writer.h"
 #include "io/fiber.h"
@@ -14,8 +16,9 @@
 namespace twinleaf::archive {
 
 // Archives one leaf thread's partitions while the catalog names an archive, and otherwise does
-// nothing. It fills the gaps whose records its log has, and verifies a share of the stored objects.
-// The primary of partition 0 also deletes expired objects, and stores and reports the gaps.
+// nothing. It fills the gaps whose records its log has, and verifies its primaries' base copies
+// and a share of the stored objects. The primary of partition 0 also deletes expired objects, and
+// stores and reports the gaps.
 class Archiver final : public replication::LogArchive {
  public:
   // Destroy it only after the runtime has stopped.
@@ -42,9 +45,11 @@ class Archiver final : public replication::LogArchive {
   Status MaintainArchive();
   // Returns whether it has found a lost object.
   StatusOr<bool> VerifyObjects(const ArchiveFiles& files);
+  Status VerifyBaseCopies(const ArchiveFiles& files);
   Status DeleteExpiredObjects(const ArchiveFiles& files, const Inventory& inventory);
   Status RecordGaps(const ArchiveFiles& files, const Inventory& inventory);
   StatusOr<ArchiveFiles> LocateFiles() const;
+  std::vector<PartitionId> ListPrimaries() const;
 
   const ShardResources resources_;
   Settings settings_;
@@ -56,6 +61,7 @@ class Archiver final : public replication::LogArchive {
   std::set<LogGap> pending_gaps_;
   std::set<LogGap> handled_gaps_;  // This thread's log has nothing to add to them.
   ObjectVerifier verifier_;
+  BaseCopyVerifier copy_verifier_;
   std::map<PartitionId, MonotonicTime> copy_check_times_;  // Of this thread's primaries.
   int replay_count_ = 0;
   io::Timer tick_timer_{resources_.environment.loop};

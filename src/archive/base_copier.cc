@@ -27,12 +27,20 @@ bool HasPartialRow(const storage::Metadata& metadata) {
   return !storage::ListMetadata(metadata, prefix.view()).empty();
 }
 
-// Returns those of `partitions` whose latest base copy is missing, too old or followed by a gap.
+// Returns whether `latest` is later than its partition's copy in `lost_copies`, if there is one.
+bool FollowsLostCopies(const BaseCopy& latest, std::span<const BaseCopy> lost_copies) {
+  return std::ranges::none_of(lost_copies, [&](const BaseCopy& lost) {
+    return lost.partition == latest.partition && lost >= latest;
+  });
+}
+
+// Returns those of `partitions` whose latest base copy is lost, too old or followed by a gap.
 StatusOr<std::vector<PartitionId>> ListOutdatedPartitions(const ShardResources& resources,
                                                           const ArchiveFiles& files,
                                                           const std::string& stream,
                                                           Duration max_age,
-                                                          std::span<const PartitionId> partitions) {
+                                                          std::span<const PartitionId> partitions,
+                                                          std::span<const BaseCopy> lost_copies) {
   TL_ASSIGN_OR_RETURN(const auto copies, ListBaseCopies(files.location()));
   const WallTime now = resources.control->GetConfirmedWallTime().value_or(
       resources.environment.clock->GetWallTime());
@@ -41,7 +49,7 @@ StatusOr<std::vector<PartitionId>> ListOutdatedPartitions(const ShardResources& 
   for (const PartitionId id : partitions) {
     const auto latest = copies.find(id);
     const bool is_recent =
-        latest != copies.end() &&
+        latest != copies.end() && FollowsLostCopies(latest->second, lost_copies) &&
         latest->second.timeline == resources.control->GetMap()->GetPartition(id).loss_epoch() &&
         latest->second.wall_time + CountMicroseconds(max_age) > CountMicroseconds(now);
     (is_recent ? unverified_ids : outdated_ids).push_back(id);
@@ -62,10 +70,11 @@ StatusOr<std::vector<PartitionId>> ListOutdatedPartitions(const ShardResources& 
 }
 
 // Deletes the previous copies of those `partitions` whose latest copy a standby can use.
-Status DeleteSupersededCopies(const ArchiveFiles& files, std::span<const PartitionId> partitions) {
+Status DeleteSupersededCopies(const ArchiveFiles& files, std::span<const PartitionId> partitions,
+                              std::span<const BaseCopy> lost_copies) {
   TL_ASSIGN_OR_RETURN(auto copies, ListAllBaseCopies(files.location()));
   for (const PartitionId id : partitions) {
-    if (copies[id].size() < 2) continue;
+    if (copies[id].size() < 2 || !FollowsLostCopies(copies[id].front(), lost_copies)) continue;
     const BaseCopy& latest = copies[id].front();
     TL_ASSIGN_OR_RETURN(const std::optional<RecoveryPoint> point, FindRecoveryPoint(files));
     if (point && point->wall_time() > latest.wall_time + CountMicroseconds(kMinCopyOverlap)) {
@@ -110,12 +119,14 @@ Status RenewBaseCopy(const ShardResources& resources, const ArchiveFiles& files,
 Status RenewBaseCopies(const ShardResources& resources, const ArchiveFiles& files,
                        uint64_t stream_id, Duration max_age,
                        std::span<const PartitionId> partitions,
+                       std::span<const BaseCopy> lost_copies,
                        absl::FunctionRef<bool(PartitionId)> is_primary) {
   TL_RETURN_IF_ERROR(files.CheckOwner(resources.control->GetMap()->state().cluster_id()));
   const std::string stream = files.MakeStreamName(stream_id);
-  TL_ASSIGN_OR_RETURN(const std::vector<PartitionId> outdated_ids,
-                      ListOutdatedPartitions(resources, files, stream, max_age, partitions));
-  Status status = DeleteSupersededCopies(files, partitions);
+  TL_ASSIGN_OR_RETURN(
+      const std::vector<PartitionId> outdated_ids,
+      ListOutdatedPartitions(resources, files, stream, max_age, partitions, lost_copies));
+  Status status = DeleteSupersededCopies(files, partitions, lost_copies);
   for (const PartitionId id : outdated_ids) {
     status.Update(RenewBaseCopy(resources, files, stream, id, is_primary));
   }

@@ -122,6 +122,25 @@ Status WriteBaseCopy(const Location& location, const BaseCopy& copy, storage::Ro
                             previous == copies.end() ? "" : MakeFileName(*previous));
 }
 
+StatusOr<uint64_t> VerifyBaseCopy(const Location& location, const BaseCopy& copy, uint64_t max_size,
+                                  uint64_t& offset) {
+  TL_ASSIGN_OR_RETURN(const auto file,
+                      location.GetDisk().OpenFile(location.GetPath(MakeFileName(copy)),
+                                                  io::Disk::OpenMode::kExisting));
+  const size_t empty_block_size = EncodeBlock({}).size();
+  uint64_t size = 0;
+  while (size < max_size) {
+    uint64_t end_offset = offset;
+    TL_RETURN_IF_ERROR(VerifyBlock(*file, end_offset));
+    size += end_offset - offset;
+    // The first block, with the metadata, can be empty too.
+    const bool is_last = offset != 0 && end_offset - offset == empty_block_size;
+    offset = is_last ? 0 : end_offset;
+    if (is_last) break;
+  }
+  return size;
+}
+
 StatusOr<BaseCopyReader> BaseCopyReader::Open(const Location& location, const BaseCopy& copy) {
   BaseCopyReader reader(location, MakeFileName(copy));
   TL_ASSIGN_OR_RETURN(const std::string batch, reader.ReadRows());

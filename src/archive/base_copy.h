@@ -52,6 +52,12 @@ Status WriteBaseCopy(const Location& location, const BaseCopy& copy, storage::Ro
 // Deletes the copies of the partition of `copy` that precede it.
 Status DeleteEarlierCopies(const Location& location, const BaseCopy& copy);
 
+// Checks the blocks of `copy` from `offset` on, until it has read `max_size` bytes, and returns
+// their size. Advances `offset`, or clears it at the end of the copy. Fails like VerifyBlock(). It
+// blocks, so it belongs in a task of `location`.
+StatusOr<uint64_t> VerifyBaseCopy(const Location& location, const BaseCopy& copy, uint64_t max_size,
+                                  uint64_t& offset);
+
 // Reads the blocks of a base copy. Returns errors::kCorruption if the file is damaged or
 // incomplete.
 class BaseCopyReader {

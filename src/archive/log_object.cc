@@ -48,8 +48,16 @@ Status MakeChecksumError(uint64_t offset) {
   return MakeError(errors::kCorruption, "the bytes at offset {} fail their checksum", offset);
 }
 
-// Checks the checksum of the block at `offset`, and advances `offset` to its end. It holds at most
-// kVerificationReadSize bytes of the block at a time.
+// Advances `offset` to the first section.
+StatusOr<ObjectIndex> ReadIndex(io::File& file, uint64_t& offset) {
+  TL_ASSIGN_OR_RETURN(const std::string bytes, ReadBlock(file, offset));
+  ObjectIndex index;
+  if (index.ParseFromString(bytes)) return index;
+  return MakeError(errors::kCorruption, "its index is malformed");
+}
+
+}  // namespace
+
 Status VerifyBlock(io::File& file, uint64_t& offset) {
   TL_ASSIGN_OR_RETURN(const BlockHeader header, ReadBlockHeader(file, offset));
   const uint64_t start_offset = offset + kHeaderSize;
@@ -65,16 +73,6 @@ Status VerifyBlock(io::File& file, uint64_t& offset) {
   if (XXH3_64bits_digest(state.get()) == header.checksum) return OkStatus();
   return MakeChecksumError(start_offset);
 }
-
-// Advances `offset` to the first section.
-StatusOr<ObjectIndex> ReadIndex(io::File& file, uint64_t& offset) {
-  TL_ASSIGN_OR_RETURN(const std::string bytes, ReadBlock(file, offset));
-  ObjectIndex index;
-  if (index.ParseFromString(bytes)) return index;
-  return MakeError(errors::kCorruption, "its index is malformed");
-}
-
-}  // namespace
 
 std::string EncodeBlock(std::string_view bytes) {
   std::string payload;

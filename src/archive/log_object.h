@@ -85,6 +85,8 @@ std::string EncodeBlock(std::string_view bytes);
 // the second fails like ReadLogObject().
 Status WriteBlock(std::string_view bytes, io::File& file, uint64_t& offset);
 StatusOr<std::string> ReadBlock(io::File& file, uint64_t& offset, size_t max_size = SIZE_MAX);
+// Like ReadBlock(), but checks only the checksum. Its memory does not depend on the block's size.
+Status VerifyBlock(io::File& file, uint64_t& offset);
 
 }  // namespace twinleaf::archive
 

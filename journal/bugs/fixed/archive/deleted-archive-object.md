@@ -12,6 +12,6 @@ was renewed. A standby stopped, and the restore of a lost pair waited. A damaged
 unreadable, so an unmounted file system causes no lasting gap.
 
 **Cost.** Each leaf thread reads up to 128 objects or 8 MiB every 30 s, and `SHOW LOG ARCHIVE` up to 256 objects. At that rate, one
-pass over a week of log takes about two days, and longer under heavy writes. Base copies are not read again.
+pass over a week of log takes about two days, and longer under heavy writes. [Base copies](lost-base-copy.md) have their own check.
 
 **Test.** `test_deleted_object_is_listed_as_a_gap`, and the tests of lost and damaged objects in `ArchiveGapTest`.
