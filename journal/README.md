@@ -407,6 +407,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Readiness ignored a leaf that was declared down](bugs/fixed/operations/readiness-ignores-down-leaf.md)
 - [A refused upgrade kept the former release from starting](bugs/fixed/operations/refused-catalog-marks-directory.md)
 - [REMOVE AGGREGATOR failed directly after the exit of that aggregator](bugs/fixed/operations/remove-aggregator-after-stop.md)
+- [The manual's repair of a row with a NULL key left its materialized views wrong](bugs/fixed/operations/repair-of-null-row-leaves-wrong-view.md)
 - [RESTORE got error 1197 on an idle cluster](bugs/fixed/operations/restore-exceeds-budget.md)
 - [RESTORE of many tables stopped both leaves](bugs/fixed/operations/restore-exhausts-descriptors.md)
 - [RESTORE kept a foreign key whose parent had changed](bugs/fixed/operations/restore-mismatched-parent.md)
