@@ -56,7 +56,8 @@ warning already names that aggregator.
 
 The first version polled from the node's start, and one of the 20 seeds of `NodesRestartAtNewAddresses` then elected no master in 60 s.
 A failed dial to an old address also closes a connection that the peer has just opened. The polls now begin after a master's confirmation
-or a login's own poll. Only an administrator can log in before that.
+or a login's own poll. Only an administrator can log in before that. The link's behaviour has since been
+[fixed](../bugs/fixed/control-plane/dial-to-former-address.md).
 
 ## Costs
 - Taking a lock needs one more round trip. That was not timed. Without a lock, the arbiters have no message and no timer.

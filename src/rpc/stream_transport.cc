@@ -318,8 +318,12 @@ bool StreamTransport::JoinLink(Connection& connection, const Hello& hello) {
 
   // A connection that was dialed by address has announced a link id of its own.
   const bool is_dialed_by_address = !is_member && connection.dialed_link_id != 0;
+  // A peer that dials by address replaces its link, and can have left the address that this side
+  // is dialing. This side's messages would then wait for that dial, and fail with it.
+  const bool has_peer_dialed_by_address = hello.receiver_node_id == 0;
   if (link != nullptr &&
-      (is_dialed_by_address || link->is_failed || (!is_same_link && link->peer_link_id != 0))) {
+      (is_dialed_by_address || link->is_failed ||
+       (!is_same_link && (link->peer_link_id != 0 || has_peer_dialed_by_address)))) {
     if (is_member) return false;
     CloseLink(peer);
     ReportFailure(peer);

@@ -1,3 +1,4 @@
+#include <deque>
 #include <map>
 
 #include "base/errors.h"
@@ -478,6 +479,28 @@ TEST_F(OperationsTest, NodesRestartAtNewAddresses) {
     }
     for (SimulatedNode& node : cluster_->nodes()) cluster_->StartNode(node);
     ExpectHealthy();
+  }
+}
+
+// The former addresses do not answer, as those of deleted containers or machines.
+TEST_F(OperationsTest, NodesRestartAtNewAddressesWhileTheFormerOnesAreSilent) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    StartCluster({.seed = seed});
+    std::deque<simulated_io::Process> processes;
+    std::vector<std::unique_ptr<io::Listener>> listeners;
+    std::vector<std::unique_ptr<io::Socket>> sockets;
+    const auto keep_socket = [&](auto socket) { sockets.push_back(std::move(socket)); };
+    for (SimulatedNode& node : cluster_->nodes()) {
+      node.Kill();
+      const io::Environment environment =
+          processes.emplace_back(&node.host()).CreateLoop("former", io::Runtime::Priority::kNormal);
+      listeners.push_back(environment.network->Listen(node.GetAddress(), keep_socket).value());
+      node.options().agent.listen_address = node.name() + ":2";
+      node.options().agent.join_addresses = {"aggregator-1:2", "leaf-0:2"};
+    }
+    for (SimulatedNode& node : cluster_->nodes()) cluster_->StartNode(node);
+    EXPECT_EQ(cluster_->WaitUntilHealthy(std::chrono::seconds(20)), OkStatus()) << seed;
+    for (simulated_io::Process& process : processes) process.Kill();
   }
 }
 

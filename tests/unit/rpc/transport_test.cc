@@ -87,6 +87,40 @@ TEST(TransportTest, NodeWithoutAddressJoinsAndGetsAnAnswer) {
   EXPECT_THAT(joiner.events, ElementsAre("welcome"));
 }
 
+TEST(TransportTest, MovedNodeGetsAnAnswerWhileItsFormerAddressIsDialed) {
+  Simulator simulator(1);
+  TestNode member(simulator, 1);
+  TestNode moved(simulator, 2);
+  simulator.fabric().SetIsolated("former", true);
+  member.messenger.SetNodeAddress(2, "former:1");
+  member.Send(2, "lost");
+  moved.transport->SendToAddress(GetAddress(1), Service::kRequest, "join");
+  simulator.RunFor(milliseconds(10));
+  member.Send(2, "welcome");
+  simulator.RunFor(seconds(10));
+  EXPECT_THAT(member.events, ElementsAre(kFailure, "join"));
+  EXPECT_THAT(moved.events, ElementsAre("welcome"));
+}
+
+TEST(TransportTest, SimultaneousDialsByAddressAndByIdLeaveAWorkingLink) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    Simulator simulator(seed);
+    TestNode first(simulator, 1);
+    TestNode second(simulator, 2);
+    first.Send(2, "early");
+    simulator.RunFor(std::chrono::microseconds(5 * seed));
+    second.transport->SendToAddress(GetAddress(1), Service::kRequest, "join");
+    simulator.RunFor(milliseconds(10));
+    first.events.clear();
+    second.events.clear();
+    first.Send(2, "a");
+    second.Send(1, "b");
+    simulator.RunFor(seconds(10));
+    EXPECT_THAT(first.events, ElementsAre("b")) << seed;
+    EXPECT_THAT(second.events, ElementsAre("a")) << seed;
+  }
+}
+
 TEST(TransportTest, AnotherClusterIsRefused) {
   Simulator simulator(1);
   TestNode first(simulator, 1, 10);
