@@ -71,7 +71,8 @@ full witnesses did not finish in 40 s. All 16 removals of a safeguard give a vio
   assertion that an intact leaf can restart. Two removals that gave no violation showed it.
 - The simulator's fault `old-disk-only-copy` ended by restoring the leaf's original disk. After a recovery, that disk is
   stale too, and with witnesses that had filled up meanwhile the leaf rightly refused (seed 2061). The fault now restores
-  the disk only while a partition still needs it.
+  the disk only while a partition still needs it. With random small limits, 2 of 300 seeds still failed in the same way, because other
+  partitions of that leaf had recovered. The fault now first waits for their second copies, and 400 of 400 seeds pass.
 
 ## Limits
 

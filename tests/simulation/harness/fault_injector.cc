@@ -347,14 +347,28 @@ void FaultInjector::RestoreOldDiskOfOnlyCopy() {
   leaf.disk().RestoreImage(old_image);
   cluster_->StartNode(leaf);
   DisturbAggregators();
-  EndLater([this, &leaf, boot_id, current_image = std::move(current_image)] {
-    const auto needs_current_disk = [&](const topology::Partition& partition) {
+  RestoreCurrentDiskLater(leaf, boot_id, std::move(current_image), cluster_->now() + seconds(30));
+}
+
+void FaultInjector::RestoreCurrentDiskLater(SimulatedNode& leaf, BootId boot_id,
+                                            SimulatedDisk::Image image, Duration deadline) {
+  EndLater([this, &leaf, boot_id, image = std::move(image), deadline]() mutable {
+    bool needs_image = false;
+    bool has_only_copy_of_later_writes = false;
+    for (const topology::Partition& partition : cluster_->GetMap().state().partitions()) {
       const topology::Copy* copy = FindCopy(partition, leaf.id());
-      return copy != nullptr && copy->in_sync() && copy->boot_id() == boot_id;
-    };
-    if (std::ranges::none_of(cluster_->GetMap().state().partitions(), needs_current_disk)) return;
+      if (copy == nullptr || !copy->in_sync()) continue;
+      needs_image |= copy->boot_id() == boot_id;
+      has_only_copy_of_later_writes |=
+          copy->boot_id() != boot_id &&
+          std::ranges::count_if(partition.copies(), &topology::Copy::in_sync) == 1;
+    }
+    if (!needs_image) return;
+    // The `image` is stale for the partitions that have recovered without it.
+    if (has_only_copy_of_later_writes && cluster_->now() < deadline)
+      return RestoreCurrentDiskLater(leaf, boot_id, std::move(image), deadline);
     leaf.Kill();
-    leaf.disk().RestoreImage(current_image);
+    leaf.disk().RestoreImage(image);
     leaf.Start().IgnoreError();
   });
 }

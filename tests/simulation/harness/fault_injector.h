@@ -87,6 +87,10 @@ class FaultInjector {
   // Runs `undo` after a random time.
   void EndLater(Task undo);
   void RestartLater(SimulatedNode& node);
+  // Restarts `leaf` with the `image` of its process `boot_id`, if a partition still needs that. It
+  // first waits, up to `deadline`, for second copies of the leaf's other partitions.
+  void RestoreCurrentDiskLater(SimulatedNode& leaf, BootId boot_id,
+                               simulated_io::SimulatedDisk::Image image, Duration deadline);
   void Block(const SimulatedNode& source, const SimulatedNode& target);
   void SubmitNodeChange(topology::NodeChange::Action action, const SimulatedNode& leaf);
   Status UndoOperatorChanges();

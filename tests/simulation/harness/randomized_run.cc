@@ -68,7 +68,10 @@ ClusterOptions DrawClusterOptions(uint64_t seed) {
   if (random() % 2 == 0) options.engine.max_inline_step_count = 12;
   options.engine.increment_training_count = 0;
   options.engine.scan_parallelism = 1 + random() % 2;
-  if (random() % 4 == 0) options.witness_log_limit = random() % 3 * 15'000;
+  if (random() % 4 == 0) {
+    const uint64_t draw = random();
+    options.witness_log_limit = draw % 3 == 0 ? 0 : draw % 50'000;
+  }
   if (random() % 2 == 0) options.clock_server.min_pin_rate = 1;
   return options;
 }
