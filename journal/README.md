@@ -118,29 +118,39 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Open bugs
 
+- [The archive's storage delays recoveries and key changes (open)](bugs/open/archive-delays-recovery-and-key-changes.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [The binary log loads some large values whole (open)](bugs/open/binary-log-converts-whole-values.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel computes virtual values with its own settings (open)](bugs/open/channel-computes-virtual-values-in-utc.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
+- [A failure of the cluster clock's server delays writes and can refuse a snapshot (open)](bugs/open/clock-server-failure-disturbs-clients.md)
+- [Three kinds of deadlock do not occur in MySQL (open)](bugs/open/deadlocks-that-mysql-avoids.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
 - [A definition takes two formatted texts with different emojis as equal (open)](bugs/open/definition-takes-emojis-as-equal.md)
 - [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
 - [Row expiration resumes before a long interruption of a load has ended (open)](bugs/open/expiration-during-late-load.md)
+- [Row expiration pauses for longer than it must (open)](bugs/open/expiration-resumes-late.md)
 - [Nine fault scenarios failed on 240 nodes (partly open)](bugs/open/fault-scenarios-on-240-nodes.md)
+- [An aggregator that is isolated with a pair ignores later locks and account changes (open)](bugs/open/isolated-minority-ignores-locks.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Some digits that MySQL keeps in DOUBLE(M,D) are rounded (open)](bugs/open/kept-digits-are-rounded.md)
 - [Compactions and writes of large rows take uncounted memory (open)](bugs/open/large-rows-in-many-runs.md)
+- [A column of release 0.2.0 with colliding keys keeps its former weights (open)](bugs/open/legacy-column-keeps-its-weights.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
+- [The leaves can take days to find a lost object of a large archive (open)](bugs/open/lost-archive-object-is-found-late.md)
 - [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
+- [mydumper 0.10 omits columns with an expression default (open)](bugs/open/mydumper-omits-columns.md)
 - [After a forced election, a stale partner does not take over (open)](bugs/open/no-takeover-after-forced-election.md)
 - [A replica's table is incomplete while its rows are numbered (open)](bugs/open/numbering-truncates-table-of-replica.md)
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
+- [A partitioned aggregator admits a dropped account (open)](bugs/open/partitioned-aggregator-admits-dropped-account.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
+- [A restore takes the first occurrence of an ambiguous time (open)](bugs/open/restore-takes-first-occurrence.md)
 - [A damaged checkpoint keeps a RocksDB leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A generated value of NO_UNSIGNED_SUBTRACTION stops a replica (open)](bugs/open/signed-subtraction-stops-replica.md)
@@ -150,6 +160,9 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Wrong generated values of release 0.4.0 stay in foreign keys and in columns that depend on the time zone (open)](bugs/open/some-generated-values-stay-wrong.md)
 - [STORED columns differ after some changes for which MySQL copies a table (open)](bugs/open/some-table-copies-are-not-recognized.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
+- [A standby refuses logins without TLS after only its source has rotated the secret (open)](bugs/open/standby-lacks-rotated-secret.md)
+- [A table lock needs most of its arbiters to continue or to end (open)](bugs/open/table-lock-needs-arbiters.md)
+- [A takeover needs all witnesses and a master (open)](bugs/open/takeover-needs-all-witnesses.md)
 
 ## Fixed bugs: archive
 
@@ -276,6 +289,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that no aggregator reached was not replaced](bugs/fixed/control-plane/cut-leaf-idle-aggregators.md)
 - [A degraded leaf that a spare has replaced never takes over](bugs/fixed/control-plane/degraded-leaf-cannot-take-over.md)
 - [RESTORE REDUNDANCY replaced a detached leaf](bugs/fixed/control-plane/detached-leaf-is-replaced.md)
+- [A cluster whose nodes restarted at new addresses elected no master](bugs/fixed/control-plane/dial-to-former-address.md)
 - [A dropped account logged in after a restart without a master](bugs/fixed/control-plane/dropped-account-after-power-loss.md)
 - [A leaf failed and recovered once a second](bugs/fixed/control-plane/flapping-leaf.md)
 - [A cut-off aggregator reported that it was ready](bugs/fixed/control-plane/isolated-aggregator-is-ready.md)

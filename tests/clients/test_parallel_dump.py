@@ -8,6 +8,7 @@ import pytest
 
 from tests.cluster.harness import HOST, query, run_program
 from tests.faults.injection import repeat_steps
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 TABLES = ["cash", "receivable", "revenue", "tax"]
 DUMP_COUNT = 5
@@ -53,6 +54,19 @@ def test_mydumper_writes_one_state(cluster, database, tmp_path, options):
         output_directory = tmp_path / str(index)
         run_program("mydumper", *address, *options, "-B", database, "-o", str(output_directory))
         check_total("".join(path.read_text() for path in output_directory.glob("*.sql")))
+
+
+@known_bug("journal/bugs/open/mydumper-omits-columns.md")
+def test_mydumper_writes_a_column_with_a_default_expression(
+    cluster, database, connection, tmp_path
+):
+    query(connection, "CREATE TABLE t (name TEXT, created DATETIME DEFAULT CURRENT_TIMESTAMP)")
+    query(connection, "INSERT INTO t VALUES ('first', '2001-02-03')")
+    address = ["-h", HOST, "-P", str(cluster.mysql_ports[0]), "-u", "root"]
+    run_program("mydumper", *address, "-B", database, "-o", tmp_path)
+    dump = "".join(path.read_text() for path in tmp_path.glob("*.sql"))
+    assert "first" in dump
+    assert_known_bug_fixed("2001-02-03" in dump, "the dump lacks the value of `created`")
 
 
 @pytest.mark.usefixtures("transfers")

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <optional>
 #include <vector>
@@ -85,6 +86,30 @@ TEST_F(ClusterClockTest, SnapshotSurvivesAFailoverAndTheFailback) {
 
 TEST_F(ClusterClockTest, SnapshotSurvivesTheLossOfTheClockServer) {
   ExpectSnapshotToSurvive([&] { GetClockServer().LosePower(); });
+}
+
+// An expected failure: journal/bugs/open/clock-server-failure-disturbs-clients.md.
+TEST_F(ClusterClockTest, SilentClockServerDelaysNoWrite) {
+  ExpectSnapshotToSurvive([] {});
+  SimulatedNode& server = GetClockServer();
+  PartitionId id = 0;
+  while (FindCopy(cluster_->GetMap().GetPartition(id), server.id()) != nullptr) ++id;
+  server.SetPaused(true);
+  int64_t max_delay_ms = 0;
+  const auto write_rows = [&](access::DataClient& client) -> Status {
+    for (const Duration end_time = cluster_->now() + 1s; cluster_->now() < end_time;) {
+      const Duration start_time = cluster_->now();
+      TL_RETURN_IF_ERROR(
+          RunScript(*client.CreateSession(), {{Step::Kind::kAdd, id, "row", "1"}}).status());
+      max_delay_ms = std::max(max_delay_ms, (cluster_->now() - start_time) / 1ms);
+    }
+    return OkStatus();
+  };
+  ASSERT_EQ(
+      cluster_->RunClient(cluster_->GetAggregator(&server == &cluster_->GetAggregator(0) ? 1 : 0),
+                          write_rows),
+      OkStatus());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay_ms, 100), "max_delay_ms");
 }
 
 TEST_F(ClusterClockTest, SnapshotSurvivesARebalance) {

@@ -74,6 +74,16 @@ TEST_F(PlannedMoveTest, DetachWaitsForALongTransaction) {
   EXPECT_TRUE(cluster_->WaitUntil([&] { return IsDown(leaf); }, 2s));
 }
 
+// An expected failure: journal/bugs/open/planned-moves-fail-statements.md.
+TEST_F(PlannedMoveTest, IdleTransactionDoesNotDelayADetachment) {
+  StartCluster();
+  const SimulatedNode& leaf = StartTransaction(Kind::kPut, 80s);
+  ASSERT_EQ(cluster_->ChangeNode(NodeChange::DETACH, leaf), OkStatus());
+  const bool has_moved = cluster_->WaitUntil([&] { return CountPrimaries(leaf) == 0; }, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_moved), "has_moved");
+  EXPECT_EQ(WaitForResult(), OkStatus());
+}
+
 TEST_F(PlannedMoveTest, FailureOfTheTargetSparesOpenTransactions) {
   StartCluster();
   const SimulatedNode& leaf = StartTransaction(Kind::kPut, 10s);

@@ -76,6 +76,14 @@ class RestartTest : public ControlPlaneFixture {
     EXPECT_GT(CountEvents("service_refused"), 0);
   }
 
+  bool WaitForRead(int aggregator_index = 0) {
+    return cluster_->WaitUntil(
+        [&] {
+          return RunStep({Step::Kind::kGet, 0, "counter"}, aggregator_index).ok();
+        },
+        20s);
+  }
+
   void DropPartner() {
     partner_->Kill();
     cluster_->RunFor(5s);
@@ -950,6 +958,51 @@ TEST_F(ForcedElectionTest, StalePartnerTakesOver) {
 
 TEST_F(ForcedElectionTest, StalePartnerDoesNotServeWithoutTheWritesOfLostWitnesses) {
   EXPECT_FALSE(LoseSoloLeafWithMostVoters(/*writes_in_isolation=*/true));
+}
+
+// An expected failure: journal/bugs/open/no-takeover-after-forced-election.md.
+TEST_F(RestartTest, StalePartnerTakesOverInAClusterOfThreeNodes) {
+  StartPair({.aggregator_count = 1, .leaf_count = 2});
+  DropPartner();
+  leaf_->LosePower();
+  cluster_->StartNode(*partner_);
+  const bool is_serving = WaitForRead();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
+  cluster_->StartNode(*leaf_);
+  ExpectServiceWithin(10s);
+}
+
+// An expected failure: journal/bugs/open/single-leaf-needs-evidence.md.
+TEST_F(RestartTest, OneReturnedLeafServesInAClusterOfThreeNodes) {
+  StartPair({.aggregator_count = 1, .leaf_count = 2});
+  partner_->Kill();
+  cluster_->RunFor(1s);
+  leaf_->Kill();
+  cluster_->StartNode(*leaf_);
+  const bool is_serving = WaitForRead();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
+  cluster_->StartNode(*partner_);
+  ExpectServiceWithin(10s);
+}
+
+// An expected failure: journal/bugs/open/takeover-needs-all-witnesses.md.
+TEST_F(RestartTest, FencedSoloLeafServesAfterTheLossOfTheMaster) {
+  StartPair();
+  SetElectionManual(true);
+  DropPartner();
+  leaf_->SetPaused(true);
+  cluster_->StartNode(*partner_);
+  ASSERT_TRUE(
+      cluster_->WaitUntil([&] { return GetState().partitions(0).candidate_node_id() != 0; }));
+  cluster_->RunFor(50ms);
+  cluster_->GetMaster().Kill();
+  leaf_->SetPaused(false);
+  cluster_->RunFor(2s);
+  const bool is_serving = WaitForRead(/*aggregator_index=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
+  cluster_->StartNode(cluster_->GetAggregator(0));
+  ASSERT_EQ(cluster_->BecomeMaster(cluster_->GetAggregator(1)), OkStatus());
+  ExpectServiceWithin(10s);
 }
 
 TEST_F(RestartTest, RemovedAggregatorReadsNothingFromADemotedPrimary) {

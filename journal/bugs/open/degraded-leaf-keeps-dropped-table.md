@@ -9,4 +9,4 @@
 **Fix.** None was tried. The leaf could delete those ranges from its stale copies by itself, but the catalog names them only while the job runs.
 Inferring them from the absent ids would delete live rows if any id were missed, such as that of a running load.
 
-**Test.** `FullDiskTest.DegradedLeafKeepsADroppedTable` expects this failure.
+**Test.** `FullDiskTest.DegradedLeafFreesTheSpaceOfADroppedTable` is expected to fail.

@@ -25,4 +25,5 @@ the decision will be stored on a majority of the voters, and a coordinator witho
 promise 6, and leaves this bug only to commits without a quorum. It costs a round and a sync on the voters for every commit in several
 pairs, and makes five nodes the limit of their rate. It is not built.
 
-**Test.** `test_healthy_pair_frees_the_rows_of_a_commit_that_lost_its_aggregator` is expected to fail.
+**Tests.** `test_healthy_pair_frees_the_rows_of_a_commit_that_lost_its_aggregator` and
+`WithdrawalTest.SurvivorFreesItsRowsIfTheAnchorIsLostAfterCountingItsVote` are expected to fail.

@@ -19,3 +19,4 @@ the former witnesses had to confirm their replacement, they could tell the runs 
 
 **Tests.** `ForcedElectionTest.StalePartnerTakesOver` is the first run, and is expected to fail.
 `ForcedElectionTest.StalePartnerDoesNotServeWithoutTheWritesOfLostWitnesses` is the second.
+`RestartTest.StalePartnerTakesOverInAClusterOfThreeNodes` is also expected to fail: both leaves are voters there, so the loss leaves no master.

@@ -26,4 +26,4 @@ that write. Moving open transactions with their locks and waiters was not attemp
 
 **Tests.** `PlannedMoveTest`, `FailureTest.PlannedMove*`, `OverlappingTransactionTest`, `FailureTest.StatementWaitsAsLongAsAMoveHoldsItBack`,
 `FailureTest.EachMoveOfAPartitionHasItsOwnRetryTimeout`, `FailoverTest.LateHandOverOfASlowMasterAbandonsNoWrite`.
-`PlannedMoveTest.TransactionOutlastsTheStopOfItsLeaf` is expected to fail.
+`PlannedMoveTest.TransactionOutlastsTheStopOfItsLeaf` and `PlannedMoveTest.IdleTransactionDoesNotDelayADetachment` are expected to fail.

@@ -20,3 +20,5 @@ partition's position, [even if the partition has a replica](../../design/restart
 
 **Why it is open.** No aggregator learns the position of such an answer. Without the wait, a leaf that returns alone with a stale disk image
 could contradict its answer.
+
+**Test.** `test_commits_are_resolved_without_master_and_two_witnesses` is expected to fail.

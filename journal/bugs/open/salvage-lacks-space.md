@@ -8,4 +8,4 @@ exits with `No space left on device`.
 
 **Cause.** `RocksDbStoreFactory` does not implement `SalvageStoreInPlace`, so it can only copy those partitions to a second store.
 
-**Test.** `RocksDbRowStoreTest.DamagedCheckpointIsNotSalvagedWithoutRoomForACopy` expects this failure.
+**Test.** `RocksDbRowStoreTest.DamagedCheckpointIsSalvagedWithoutRoomForACopy` is expected to fail.

@@ -38,6 +38,6 @@ a master.
 | `AUTO_INCREMENT`, with a quorum | The register on the voters would be safe. It is not built |
 
 **Tests.** `SessionTest.ListsTheSchemaWithoutAMaster` and `MasterFailureTest.VotersConfirmNoMapThatLacksAnAcknowledgedChange`.
-`test_partner_serves_its_own_partitions_without_a_master`,
+`MasterLossTest.UnknownTableIsReportedAfterAnUnpublishedProposal`, `test_partner_serves_its_own_partitions_without_a_master`,
 `test_unknown_table_is_reported_without_most_voters` and `test_explicit_value_without_unique_key_needs_no_master` are
 expected to fail.

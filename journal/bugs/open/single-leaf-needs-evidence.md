@@ -23,5 +23,5 @@ later leave the same gap. A sync on a third node before each acknowledgement wou
 With one aggregator and two leaves, both leaves are also voters. If the second leaf restarts before the master has removed the first from the voters, which takes
 about 3 s, one voter is down and one unverified. No master then confirms the restart until the partner returns. A restart after the removal served within 0.3 s.
 
-**Tests.** `test_solo_leaf_serves_without_most_witnesses` and
+**Tests.** `RestartTest.OneReturnedLeafServesInAClusterOfThreeNodes`, `test_solo_leaf_serves_without_most_witnesses` and
 `test_one_returned_leaf_serves_after_an_aggregator_restart` are expected to fail.

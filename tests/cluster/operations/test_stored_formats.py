@@ -201,6 +201,16 @@ def test_only_a_column_that_cannot_be_converted_has_legacy_weights_and_warns():
             assert "'shop.tags.name' has the collation weights of release 0.2.0" in message
 
 
+@known_bug("journal/bugs/open/legacy-column-keeps-its-weights.md")
+def test_column_that_cannot_be_converted_compares_as_in_mysql():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),
+        cluster.connect(database="shop") as connection,
+    ):
+        rows = query(connection, "SELECT name FROM tags WHERE name = 'sol'")
+    assert_known_bug_fixed(rows == [], f"'sol' equals {rows}")
+
+
 def test_like_range_of_a_legacy_collation_includes_the_highest_weights():
     with (
         open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <array>
 #include <map>
 
@@ -371,6 +373,20 @@ TEST_F(AccountTest, PartitionedAggregatorGivesADroppedAccountNoPrivilege) {
   EXPECT_THAT(owner->Query("SHOW AGGREGATORS"), testing::HasSubstr("aggregator-0"));
   EXPECT_THAT(owner->Query("SHOW PROCESSLIST"), testing::Not(testing::HasSubstr("root")));
   EXPECT_THAT(owner->Query("KILL " + connection_id), IsError(1095));
+}
+
+// An expected failure: journal/bugs/open/partitioned-aggregator-admits-dropped-account.md.
+TEST_F(AccountTest, PartitionedAggregatorRefusesADroppedAdministrator) {
+  ASSERT_EQ(Query("CREATE USER owner IDENTIFIED BY 'password'"), "OK");
+  ASSERT_EQ(Query("GRANT ALL ON *.* TO owner WITH GRANT OPTION"), "OK");
+  simulation::SimulatedCluster& cluster = aggregators_.cluster();
+  for (int i = 0; i < 3; ++i) cluster.StartNode(cluster.AddAggregator());
+  simulator_.RunFor(std::chrono::seconds(10));
+  SetIsolated(cluster.GetAggregator(1), true);
+  simulator_.RunFor(std::chrono::seconds(10));
+  ASSERT_EQ(Query("DROP USER owner"), "OK");
+  const std::string answer = Connect(1)->LogIn("owner", "password");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::StartsWith("ERROR")), "\"OK\"");
 }
 
 TEST(AccountUpgradeTest, AllPrivilegesOfAnOlderFormatIncludeReload) {

@@ -1,5 +1,7 @@
 // The log archive gets no gap while any leaf has the records, and reports the other gaps.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <string>
 #include <utility>
@@ -171,6 +173,23 @@ TEST_F(ArchiveGapTest, LostObjectIsAGapAndRenewsTheBaseCopy) {
   cluster_->RunFor(3s);
   Execute("REMOVE LEAF 'leaf-0', 'leaf-1' FORCE");
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), row_count);
+}
+
+// An expected failure: journal/bugs/open/lost-archive-object-is-found-late.md.
+TEST_F(ArchiveGapTest, LostObjectOfALongStreamIsFoundWithinAMinute) {
+  StartPair();
+  for (int i = 0; i < 900; ++i) {
+    Execute("INSERT INTO t (a) VALUES ('')");
+    cluster_->RunFor(1s);
+  }
+  // The leaf checks the objects in order, so it finds at most one of these two in time.
+  const std::vector<std::string> paths = ListArchiveFiles("/log/log-");
+  ASSERT_GT(paths.size(), 800);
+  for (const size_t index : {paths.size() / 4, paths.size() * 3 / 4})
+    ASSERT_EQ(bucket_->RemoveFile(paths[index]), OkStatus());
+  cluster_->RunFor(60s);
+  const size_t found_count = ListArchiveFiles("lost").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found_count, 2), "found_count");
 }
 
 TEST_F(ArchiveGapTest, ObjectThatReturnsIsUsedAgain) {

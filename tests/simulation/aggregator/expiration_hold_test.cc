@@ -181,6 +181,20 @@ TEST_F(ExpirationHoldTest, ALoadOfSeveralFilesKeepsParentsForOverSixHours) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(parent_count, "1"), "\"0\"");
 }
 
+// An expected failure: journal/bugs/open/expiration-resumes-late.md.
+TEST_F(ExpirationHoldTest, RowsExpireAfterACompleteLoadWhoseAggregatorStopsAtOnce) {
+  Execute("SET foreign_key_checks = 0");
+  for (const std::string_view statement : {kCreateCarts, kCreateOrders, kInsertOldCarts})
+    Execute(statement);
+  Execute("INSERT INTO orders VALUES (1)");
+  Execute("SET foreign_key_checks = 1");
+  cluster_->GetAggregator(2).Kill();
+  cluster_->RunFor(kResumptionTime);
+  ShiftWallClocks(24h);
+  const std::string cart_count = CountCartsAfter(kResumptionTime);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cart_count, "1"), "\"3\"");
+}
+
 TEST_F(ExpirationHoldTest, RowsExpireAfterAClientHasLoadedAFileAndQuit) {
   Execute("SET foreign_key_checks = 0");
   for (const std::string_view statement : {kCreateCarts, kCreateOrders, kInsertOldCarts})

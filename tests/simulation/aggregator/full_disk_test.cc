@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <string>
@@ -153,7 +154,7 @@ TEST_F(FullDiskTest, LeafWithoutHalfOfItsReserveHandsOverAndDoesNotCatchUp) {
 }
 
 // An expected failure: journal/bugs/open/degraded-leaf-keeps-dropped-table.md.
-TEST_F(FullDiskTest, DegradedLeafKeepsADroppedTable) {
+TEST_F(FullDiskTest, DegradedLeafFreesTheSpaceOfADroppedTable) {
   StartSqlCluster({.leaf_count = 2});
   Execute("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMTEXT)");
   for (int id = 1; id <= 20; ++id)
@@ -167,7 +168,8 @@ TEST_F(FullDiskTest, DegradedLeafKeepsADroppedTable) {
   cluster_->RunFor(std::chrono::seconds(60));
   const auto rows = leaf.disk().OpenFile(leaf.options().agent.data_directory + "/shard-0/rows/rows",
                                          io::Disk::OpenMode::kExisting);
-  EXPECT_GT(rows.value()->GetSize().value(), 1'000'000);
+  const uint64_t file_size = rows.value()->GetSize().value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(file_size, 1'000'000), "file_size");
 }
 
 }  // namespace

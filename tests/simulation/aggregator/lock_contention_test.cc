@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include <random>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "tests/simulation/aggregator/cluster_fixture.h"
@@ -23,8 +25,8 @@ using testing::StartsWith;
 
 class LockContentionTest : public ClusterFixture {
  protected:
-  void CreateItems(int row_count) {
-    StartSqlCluster({.partition_count = 8, .replication = {}});
+  void CreateItems(int row_count, uint32_t partition_count = 8) {
+    StartSqlCluster({.partition_count = partition_count, .replication = {}});
     Execute(
         "CREATE TABLE items (id INT PRIMARY KEY, state INT DEFAULT 0, units INT DEFAULT 1, "
         "KEY (state, id))");
@@ -133,6 +135,49 @@ TEST_F(LockContentionTest, UpdatesOfSeveralRowsDoNotDeadlockWithSingleRowUpdates
     for (const int key : keys) statements.push_back(FormatUpdate({key}));
     return statements;
   });
+}
+
+// An expected failure: journal/bugs/open/deadlocks-that-mysql-avoids.md. The wide statement loses a
+// deadlock in each partition that the other transaction enters.
+TEST_F(LockContentionTest, WideUpdateDoesNotDeadlockWithManySingleRowUpdatesInKeyOrder) {
+  constexpr int kRowCount = 100;
+  CreateItems(kRowCount, /*partition_count=*/64);
+  const auto wide_writer = Connect(0);
+  ASSERT_EQ(wide_writer->Query("BEGIN"), "OK");
+  Execute("BEGIN");
+  Execute(FormatUpdate({0}));
+  std::set<int> keys;
+  for (int id = 0; id < kRowCount; ++id) keys.insert(id);
+  wide_writer->SendQuery(FormatUpdate(keys));
+  std::string errors;
+  for (int id = 1; id < kRowCount && errors.empty(); ++id) {
+    cluster_->RunFor(20ms);
+    if (const std::string answer = Query(FormatUpdate({id})); answer != "OK 1") errors += answer;
+  }
+  Execute("COMMIT");
+  if (const std::string answer = wide_writer->ReadAnswer(); answer != "OK 100") errors += answer;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(errors, ""), "ERROR 1213: Deadlock");
+}
+
+// An expected failure: journal/bugs/open/deadlocks-that-mysql-avoids.md.
+TEST_F(LockContentionTest, IncrementsOfOneRowDoNotDeadlockWhileTheirColumnGetsAnIndex) {
+  CreateItems(1);
+  const auto administrator = Connect(0);
+  std::set<std::string> answers;
+  for (const char* change : {"ADD KEY (units)", "DROP KEY units", "ADD KEY (units)"}) {
+    bool is_change_sent = false;
+    int round = 0;
+    RunSessions(4, 20, [&](TestClient& client) {
+      if (++round > 30 && !std::exchange(is_change_sent, true))
+        administrator->SendQuery(fmt::format("ALTER TABLE items {}", change));
+      for (int i = 0; i < 2; ++i) {
+        answers.insert(client.Query("UPDATE items SET units = units + 1 WHERE id = 0"));
+        io::SleepFiber(20ms);
+      }
+    });
+    ASSERT_EQ(administrator->ReadAnswer(), "OK");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answers, testing::Each("OK 1")), "ERROR 1213: Deadlock");
 }
 
 TEST_F(LockContentionTest, DeadlockThroughLocksOfEarlierStatementsIsReportedWithoutRestarts) {

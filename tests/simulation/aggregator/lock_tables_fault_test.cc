@@ -360,11 +360,22 @@ TEST_F(LockTablesFaultTest, RemovalOfTheHolderEndsALockWithoutAQuorumOfArbiters)
   Execute("LOCK TABLES t READ");
   for (const SimulatedNode* node : lost_nodes) SeparateNodes(GetWriterNode(), *node);
   GetHolderNode().Kill();
-  // An expected failure: "Costs" in journal/design/lock-expiry-quorum.md.
+  // An expected failure: journal/bugs/open/table-lock-needs-arbiters.md.
   const std::string answer = writer_->Query(kUpdateFirstRow);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "OK 1"), "ERROR 1205");
   ASSERT_EQ(writer_->Query(fmt::format("REMOVE AGGREGATOR '{}'", GetHolderNode().name())), "OK");
   EXPECT_EQ(writer_->Query(kUpdateFirstRow), "OK 1");
+}
+
+// An expected failure: journal/bugs/open/table-lock-needs-arbiters.md.
+TEST_F(LockTablesFaultTest, AHolderKeepsItsLockIfMostArbitersFail) {
+  Start();
+  Execute("LOCK TABLES t READ");
+  for (const int index : {1, 2, 3}) cluster_->GetAggregator(index).LosePower();
+  for (SimulatedNode* leaf : cluster_->leaves()) leaf->LosePower();
+  cluster_->RunFor(5s);
+  const std::string answer = Query("SELECT 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "1"), "ERROR 1152");
 }
 
 TEST_F(LockTablesFaultTest, UnlockFailsIfTheLockHasReachedNeitherARunningLeafNorAnAggregator) {
@@ -386,6 +397,29 @@ TEST_F(LockTablesFaultTest, UnlockNamesAMinorityThatWasIsolatedBeforeTheGrant) {
   ASSERT_EQ(Query("UNLOCK TABLES"), "OK");
   EXPECT_THAT(Query("SHOW WARNINGS"), testing::AllOf(testing::HasSubstr(GetWriterNode().name()),
                                                      testing::HasSubstr(leaf.name())));
+}
+
+// An expected failure: journal/bugs/open/isolated-minority-ignores-locks.md.
+TEST_F(LockTablesFaultTest, AMinorityThatWasIsolatedBeforeTheGrantWritesNoLockedTable) {
+  Start();
+  IsolateWithPair(GetWriterNode(), GetLeafOfFirstRow());
+  Execute("LOCK TABLES t READ");
+  const std::string answer = writer_->Query(kUpdateFirstRow);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::StartsWith("ERROR")), "OK 1");
+}
+
+// An expected failure: journal/bugs/open/isolated-minority-ignores-locks.md.
+TEST_F(LockTablesFaultTest, AnIsolatedMinorityRefusesADroppedAccount) {
+  Start();
+  Execute("CREATE USER clerk IDENTIFIED BY 'password'");
+  IsolateWithPair(GetWriterNode(), GetLeafOfFirstRow());
+  cluster_->RunFor(5s);
+  Execute("DROP USER clerk");
+  cluster_->RunFor(10s);
+  TestClient clerk(&cluster_->simulator(), cluster_->client_environment(),
+                   GetWriterNode().GetMysqlAddress());
+  const std::string answer = clerk.LogIn("clerk", "password");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::StartsWith("ERROR")), "\"OK\"");
 }
 
 TEST_F(LockTablesFaultTest, UnlockDoesNotWarnOnceTheLeavesHaveReportedTheirWrites) {

@@ -60,7 +60,7 @@ TEST_F(LookupIndexTest, ALockingSearchKeepsRowsOutOfAllPartitions) {
   EXPECT_THAT(other->Query("UPDATE child SET amount = 1 WHERE id = 100"), StartsWith("ERROR 1205"));
 }
 
-// An expected failure: "Locks" in journal/design/lookup-indexes.md.
+// An expected failure: journal/bugs/open/deadlocks-that-mysql-avoids.md.
 TEST_F(LookupIndexTest, AnInsertBetweenTheCallsOfALockingSearchDoesNotDeadlock) {
   Execute("INSERT INTO child SELECT n, 1, 0 FROM numbers WHERE n < 6");
   const auto other = Connect(0);

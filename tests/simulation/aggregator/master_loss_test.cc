@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/aggregator/cluster_fixture.h"
@@ -61,6 +62,24 @@ TEST_F(MasterLossTest, DroppedAccountCannotLogInAfterAPowerLoss) {
   TestClient former(&cluster_->simulator(), cluster_->client_environment(),
                     other.GetMysqlAddress());
   EXPECT_THAT(former.LogIn("former", "password"), ::testing::ContainsRegex("^ERROR (1045|1213)"));
+}
+
+// An expected failure: journal/bugs/open/service-without-master.md.
+TEST_F(MasterLossTest, UnknownTableIsReportedAfterAnUnpublishedProposal) {
+  StartSqlCluster({.aggregator_count = 5});
+  SetElectionManual(true);
+  simulation::SimulatedNode& master = cluster_->GetMaster();
+  topology::MapChange change;
+  change.mutable_settings()->set_spare_delay_seconds(3600);
+  master.control().SubmitChange(change, [&](const Status& status) {
+    EXPECT_EQ(status, OkStatus());
+    cluster_->fabric().SetIsolated(master.name(), true);
+  });
+  cluster_->RunFor(1s);
+  master.Kill();
+  cluster_->RunFor(3s);
+  const std::string answer = Query("SELECT * FROM absent");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::StartsWith("ERROR 1146")), "ERROR 1213");
 }
 
 TEST_F(MasterLossTest, JobThatWaitsForATransactionOutlastsManyMasters) {

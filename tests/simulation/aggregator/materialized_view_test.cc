@@ -1,6 +1,7 @@
 // Materialized views with concurrent transactions, bulk jobs and faults.
 
 #include <absl/strings/str_replace.h>
+#include <gtest/gtest-spi.h>
 #include <re2/re2.h>
 
 #include "base/node_memory.h"
@@ -413,7 +414,8 @@ TEST_F(UnfinalizedViewTest, WholeKeysStayExactButAreNotShortened) {
   insert_rows(-40, 3);
   EXPECT_EQ(QueryViewStatus(), "ready,0");
   // An expected failure: see the end of journal/bugs/fixed/limits/view-keys-take-memory.md.
-  EXPECT_GT(FindMaxKeySize(), 10'000);
+  const size_t max_key_size = FindMaxKeySize();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_key_size, 10'000), "max_key_size");
 }
 
 }  // namespace

@@ -365,6 +365,31 @@ TEST_F(PairRestoreTest, KeyChangeWaitsForTheBucketWithoutDelayingWrites) {
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(id) FROM transfers"), "200,-100");
 }
 
+// An expected failure: journal/bugs/open/archive-delays-recovery-and-key-changes.md.
+TEST_F(PairRestoreTest, KeyChangeEndsWhileTheBucketIsUnreachable) {
+  StartBank();
+  bucket_->SetReachable(false);
+  const auto altering_client = Connect(0);
+  altering_client->SendQuery("ALTER TABLE transfers ADD SHARD KEY (amount)");
+  cluster_->RunFor(120s);
+  const std::string jobs = Query("SHOW SCHEMA JOBS");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(altering_client->HasInput()) << jobs,
+                          "waits for the log archive");
+}
+
+// An expected failure: journal/bugs/open/archive-delays-recovery-and-key-changes.md.
+TEST_F(PairRestoreTest, RecoveryReadsOnlyTheStreamsOfItsPartitions) {
+  StartBank();
+  WaitForBaseCopies();
+  AddUnreadableStream();
+  LosePair();
+  Execute(MakeForceStatement());
+  const bool is_serving = cluster_->AreAllPartitionsServing();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
+  bucket_->SetRequestHandler(nullptr);
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return cluster_->AreAllPartitionsServing(); }));
+}
+
 TEST_F(PairRestoreTest, KeyChangeEndsAlthoughEachInventoryTakesLong) {
   StartArchivedCluster({.aggregator_count = 1, .leaf_count = 4, .partition_count = 8});
   CreateBank();

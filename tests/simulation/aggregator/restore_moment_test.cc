@@ -1,5 +1,7 @@
 // RESTORE ... UNTIL restores the requested moment, whatever the clocks and the nodes have done.
 
+#include <gtest/gtest-spi.h>
+
 #include <iterator>
 #include <random>
 #include <string>
@@ -120,6 +122,19 @@ TEST_F(RestoreMomentTest, TimeThatOccursTwiceIsRefused) {
   cluster_->RunFor(6s);
   EXPECT_THAT(RestoreCopy(time), HasSubstr("is ambiguous"));
   EXPECT_EQ(Query("SHOW DATABASES LIKE 'copy%'"), "");
+}
+
+// An expected failure: journal/bugs/open/restore-takes-first-occurrence.md.
+TEST_F(RestoreMomentTest, TimeThatOccursTwiceAfterALargeStepIsRefused) {
+  StartPair();
+  BackUp();
+  cluster_->RunFor(2s);
+  const int64_t time = InsertAroundMoment();
+  cluster_->RunFor(20s);
+  for (SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(-22s);
+  cluster_->RunFor(30s);
+  const std::string answer = RestoreCopy(time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, HasSubstr("is ambiguous")), "OK 1");
 }
 
 TEST_F(RestoreMomentTest, AllClocksStepAheadOfTheClusterClock) {

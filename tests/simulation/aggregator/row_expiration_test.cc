@@ -1,5 +1,7 @@
 // The table option TTL.
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/aggregator/cluster_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -167,6 +169,23 @@ TEST_F(RowExpirationTest, RowsExpireAfterFailovers) {
   cluster_->GetLeaf(0).Kill();
   cluster_->RunFor(25s);
   EXPECT_EQ(ListIds("events"), "1");
+}
+
+// An expected failure: journal/bugs/open/expiration-resumes-late.md.
+TEST_F(RowExpirationTest, RowsExpireWhileTheMasterCannotReachTheirLeaf) {
+  Execute("CREATE TABLE events (id INT PRIMARY KEY, time DATETIME) TTL = time + INTERVAL 2 DAY");
+  const std::string master_name = cluster_->GetMaster().name();
+  const std::string leaf_name = cluster_->GetPrimary(0).name();
+  cluster_->fabric().SetBlocked(master_name, leaf_name, true);
+  cluster_->RunFor(3s);
+  for (int id = 0; id < 20; ++id)
+    Execute(fmt::format("INSERT INTO events VALUES ({}, '1999-01-01')", id));
+  cluster_->RunFor(60s);
+  const std::string has_rows = Query("SELECT COUNT(*) > 0 FROM events");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(has_rows, "0"), "\"1\"");
+  cluster_->fabric().Heal();
+  cluster_->RunFor(60s);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM events"), "0");
 }
 
 TEST_F(RowExpirationTest, AClockThatIsAheadDeletesNoLiveRow) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <cstdint>
 #include <string>
 
@@ -198,7 +200,7 @@ TEST_F(SpillingTest, TransactionReadsManyRowsThatItHasUpdatedAfterTheirInsertion
 }
 
 // An expected failure: see the cost in journal/bugs/fixed/limits/own-write-read-exceeds-memory.md.
-TEST_F(SpillingTest, KeysOfUpdatedRowsThatAnotherHasInsertedMustFitInMemory) {
+TEST_F(SpillingTest, KeysOfUpdatedRowsThatAnotherHasInsertedNeedNotFitInMemory) {
   ASSERT_EQ(Query("CREATE TABLE orders (id VARBINARY(3000) PRIMARY KEY, customer INT, n INT, SHARD "
                   "KEY (customer))"),
             "OK");
@@ -207,7 +209,8 @@ TEST_F(SpillingTest, KeysOfUpdatedRowsThatAnotherHasInsertedMustFitInMemory) {
               testing::StartsWith("OK 1600"));
   ASSERT_THAT(Query("UPDATE orders SET n = 2"), testing::StartsWith("OK 1600"));
   SetMemoryBudget(GetReservedMemory() + 2 * kSmallBudget);
-  EXPECT_THAT(Query("SELECT SUM(n) FROM orders"), IsError(1041));
+  const std::string sum = Query("SELECT SUM(n) FROM orders");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(sum, testing::StartsWith("3200")), "ERROR 1041");
 }
 
 TEST_F(SpillingTest, FullDiskFailsOnlyTheStatement) {

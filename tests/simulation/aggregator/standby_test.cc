@@ -226,7 +226,7 @@ TEST_F(StandbyTest, InterruptedCopiesAndPassesContinue) {
     return state.ok() ? FenceStandbyTasks(resources, *state).status() : OkStatus();
   };
   cluster_->fabric().SetLatency(2ms, 3ms);
-  while (ddl::IsStandby(GetState().catalog()) && cluster_->now() < 10s) {
+  while (ddl::IsStandby(GetState().catalog()) && cluster_->now() < 20s) {
     cluster_->RunFor(100ms);
     cluster_->RunClient(cluster_->GetAggregator(0), fence_tasks).IgnoreError();
   }
@@ -645,6 +645,11 @@ TEST_F(StandbyTest, ReportsPasswordsThatAreEncryptedWithAnotherSecret) {
   EXPECT_THAT(Query("SHOW STANDBY STATUS"), names_account);
   Execute("PROMOTE STANDBY");
   EXPECT_THAT(Query("SHOW WARNINGS"), names_account);
+  // An expected failure: journal/bugs/open/standby-lacks-rotated-secret.md.
+  const std::string answer = TestClient(&cluster_->simulator(), cluster_->client_environment(),
+                                        cluster_->GetAggregator(0).GetMysqlAddress())
+                                 .LogIn("clerk", "password");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "OK"), "ERROR 3159");
   Execute("DROP USER clerk");
   Execute("RESTORE DATABASE copy FROM 's3://bucket/base' WITH ACCOUNTS");
   EXPECT_THAT(Query("SHOW WARNINGS"), names_account);

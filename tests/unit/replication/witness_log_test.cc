@@ -153,7 +153,7 @@ TEST_F(WitnessLogTest, StaleCopyTakesOverFromALostSoloLeaf) {
   ExpectTakeover();
 }
 
-// An expected failure: journal/design/fence-quorum.md.
+// An expected failure: journal/bugs/open/takeover-needs-all-witnesses.md.
 TEST_F(WitnessLogTest, StaleCopyTakesOverAfterTheLossOfTheSoloLeafAndOneWitness) {
   StartSoloLeaf();
   LoseLeaf(kSoloLeaf);

@@ -3,6 +3,7 @@
 #include "storage/row_store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -434,7 +435,7 @@ TEST_P(RowStoreTest, DamagedCheckpointCostsOnlyItsPartitionAndNoFile) {
 }
 
 // An expected failure: journal/bugs/open/salvage-lacks-space.md.
-TEST_F(RocksDbRowStoreTest, DamagedCheckpointIsNotSalvagedWithoutRoomForACopy) {
+TEST_F(RocksDbRowStoreTest, DamagedCheckpointIsSalvagedWithoutRoomForACopy) {
   Apply(2, MakeLargeRows("kept", 1000));
   Checkpoint();
   Apply(1, MakeLargeRows("key", 20));
@@ -442,7 +443,8 @@ TEST_F(RocksDbRowStoreTest, DamagedCheckpointIsNotSalvagedWithoutRoomForACopy) {
   store.reset();
   DamageFile(ListTableFiles().back(), 10);
   const Status status = OpenStore(GetEngine(), /*shard_count=*/size_t{1} << 30).status();
-  EXPECT_TRUE(HasErrorCode(status, errors::kNoSpaceForCopy)) << status;
+  ASSERT_TRUE(status.ok() || HasErrorCode(status, errors::kNoSpaceForCopy)) << status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status.ok()");
 }
 
 class LsmRowStoreTest : public RowStoreFixture {

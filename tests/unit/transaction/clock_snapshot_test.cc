@@ -378,7 +378,7 @@ TEST_F(SplitClockTest, LaterWriteOutsideTheGenerationIsNotShown) {
   WriteOutsideTheGeneration(-1h);
   ASSERT_EQ(BeginWithRead({Get(0, "a")}), "a=0");
   ASSERT_EQ(Describe(writer.Run({Put(1, "b", "2")})), "");
-  // An expected failure, which docs/known-issues.md lists. The refusal is safe, but needless.
+  // An expected failure: journal/bugs/open/clock-server-failure-disturbs-clients.md.
   const std::string rows = Describe(reader.Run({Get(1, "b")}));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, "b=1"), "error 1213");
 }

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -81,6 +82,20 @@ TEST_F(WithdrawalTest, VoteThatTheAnchorCountedIsNotWithdrawnAfterAFailover) {
   cluster.FailOver(0, 2, PendingRecords::kKept);
   EXPECT_EQ(LockRow(1, 2s), "a=1");
   EXPECT_EQ(LockRow(0, 2s), "a=1");
+}
+
+// An expected failure: journal/bugs/open/locks-after-pair-and-aggregator-loss.md.
+TEST_F(WithdrawalTest, SurvivorFreesItsRowsIfTheAnchorIsLostAfterCountingItsVote) {
+  cluster.HoldMessages(kLeaves[0], kCoordinator, MessageType::kReply);
+  const auto commit = writer.StartCommit();
+  cluster.simulator().RunFor(20ms);
+  cluster.SetPaused(kCoordinator, true);
+  WaitForVoteRecords(2);
+  cluster.Kill(kLeaves[0]);
+  cluster.SetPaused(kCoordinator, false);
+  EXPECT_EQ(Describe(writer.Wait(commit)), "error 1180");
+  const std::string rows = LockRow(1, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rows.empty() || rows == "a=1") << rows, "error 1205");
 }
 
 TEST_F(WithdrawalTest, AnchorDoesNotCommitOnACountThatIsNotDurable) {

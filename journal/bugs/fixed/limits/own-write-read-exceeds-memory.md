@@ -14,4 +14,4 @@ cluster version 6 on, the patch has only the keys, and the leaf reads the values
 index, so hundreds of thousands of those can get error 1041. Each statement still reads all conflicting rows once.
 
 **Tests.** `SpillingTest.TransactionReadsManyRowsThatItHasUpdatedAfterAnother` and the test after it.
-`SpillingTest.KeysOfUpdatedRowsThatAnotherHasInsertedMustFitInMemory` expects the remaining error.
+`SpillingTest.KeysOfUpdatedRowsThatAnotherHasInsertedNeedNotFitInMemory` is expected to fail with the remaining error.
