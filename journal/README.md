@@ -120,7 +120,6 @@ describes the code at the time of writing, so its names and figures can be out o
 
 - [The archive's storage delays recoveries and key changes (open)](bugs/open/archive-delays-recovery-and-key-changes.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
-- [The binary log loads some large values whole (open)](bugs/open/binary-log-converts-whole-values.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel computes virtual values with its own settings (open)](bugs/open/channel-computes-virtual-values-in-utc.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
@@ -314,6 +313,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 ## Fixed bugs: limits
 
+- [The binary log loaded large documents and latin1 texts whole](bugs/fixed/limits/binary-log-converts-whole-values.md)
 - [A reader of the binary log took an aggregator past its memory limit](bugs/fixed/limits/binary-log-copies-large-rows.md)
 - [Abandoned readers of the binary log filled the memory of the leaves](bugs/fixed/limits/binary-log-cursors-fill-leaves.md)
 - [One JSON document took each aggregator past its memory limit](bugs/fixed/limits/binary-log-parses-large-document.md)

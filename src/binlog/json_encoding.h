@@ -2,8 +2,12 @@
 #define TWINLEAF_BINLOG_JSON_ENCODING_H_
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
+#include "binlog/event.h"
+#include "io/environment.h"
+#include "spill/chunk_buffer.h"
 #include "types/json.h"
 
 namespace twinleaf::binlog {
@@ -32,8 +36,22 @@ inline bool IsInlined(JsonTag tag, size_t offset_size) {
          tag <= (offset_size == 2 ? JsonTag::kUint16 : JsonTag::kUint32);
 }
 
-// `value` is a kJson value. It needs memory of about twice the size of the result.
+// `value` is a kJson value. It needs memory of up to eight times the size of its text.
 std::string EncodeBinaryJson(const Value& value);
+
+// The most text that EncodeSpilledJson() converts at a time.
+inline constexpr size_t kJsonWindowSize = size_t{512} << 10;
+
+struct JsonSpillContext {
+  const io::Environment& environment;
+  spill::ChunkSpiller& spiller;             // For the result.
+  std::function<Status()> check_interrupt;  // Called for each window. Its error ends the encoding.
+};
+
+// Returns the bytes of EncodeBinaryJson() for the text of a kJson value. Needs a fiber. Returns
+// errors::kUnsupported if the text cannot be divided: if a key or an SQL scalar has about the size
+// of a window or more, or the document is small or invalid.
+StatusOr<SpilledRange> EncodeSpilledJson(const SpilledRange& text, const JsonSpillContext& context);
 
 }  // namespace twinleaf::binlog
 

@@ -1,5 +1,6 @@
 #include "binlog/large_values.h"
 
+#include <unicode/utf8.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "binlog/column_encoding.h"
 #include "binlog/json_encoding.h"
 #include "io/fiber.h"
@@ -44,10 +46,10 @@ StatusOr<std::string> LargeValueStore::AddValue(const SpilledRange& bytes, Times
   return placeholder;
 }
 
-StatusOr<std::string> LargeValueStore::AddBytes(std::string_view bytes) {
+StatusOr<SpilledRange> LargeValueStore::SpillBytes(std::string_view bytes) {
   const auto spilled = std::make_shared<spill::SpilledBytes>();
   TL_RETURN_IF_ERROR(spilled->Append(bytes, spiller_));
-  return AddValue({spilled, 0, bytes.size()}, /*timestamp=*/0);
+  return SpilledRange{spilled, 0, bytes.size()};
 }
 
 void LargeValueStore::ReleaseBefore(Timestamp timestamp) {
@@ -69,7 +71,8 @@ bool LargeValueStore::IsPlaceholder(const Value& value) const {
 Status LargeValueStore::ShortenValues(Row& row) {
   for (Value& value : row) {
     if (!HasBytes(value) || value.GetString().size() < kMinValueSize) continue;
-    TL_ASSIGN_OR_RETURN(const std::string placeholder, AddBytes(value.GetString()));
+    TL_ASSIGN_OR_RETURN(const SpilledRange bytes, SpillBytes(value.GetString()));
+    TL_ASSIGN_OR_RETURN(const std::string placeholder, AddValue(bytes, /*timestamp=*/0));
     value =
         value.kind() == ValueKind::kJson ? Value::Json(placeholder) : Value::String(placeholder);
   }
@@ -109,24 +112,53 @@ Status LargeValueStore::RestoreValues(Row& row, MemoryReservation& memory) const
   return OkStatus();
 }
 
-StatusOr<std::string> LargeValueStore::ConvertValue(std::string_view placeholder, bool is_json) {
+StatusOr<SpilledRange> LargeValueStore::ConvertJson(std::string_view placeholder) {
   // The parser and each open container have a copy, and small numbers grow.
-  constexpr size_t kJsonMemoryFactor = 8;
+  constexpr size_t kMemoryFactor = 8;
+  const io::Environment& environment = context_.resources.environment;
+  MemoryReservation memory;
+  TL_RETURN_IF_ERROR(ReserveMemory(kMemoryFactor * kJsonWindowSize, memory));
+  StatusOr<SpilledRange> result =
+      EncodeSpilledJson(GetBytes(placeholder), {environment, spiller_, context_.check_interrupt});
+  if (!HasErrorCode(result.status(), errors::kUnsupported)) return result;
+  memory.ForceResize(0);
+  TL_RETURN_IF_ERROR(ReserveMemory(kMemoryFactor * GetBytes(placeholder).size, memory));
+  TL_ASSIGN_OR_RETURN(std::string bytes, LoadValue(placeholder));
+  io::RunOnWorker(*environment.workers, [&] {
+    const Value document = Value::Json(std::exchange(bytes, {}));
+    bytes = EncodeBinaryJson(document);
+  });
+  return SpillBytes(bytes);
+}
+
+StatusOr<SpilledRange> LargeValueStore::ConvertToLatin1(std::string_view placeholder) {
+  const auto output = std::make_shared<spill::SpilledBytes>();
+  std::string text;
+  const auto convert_prefix = [&](size_t size) {
+    std::string bytes;
+    io::RunOnWorker(*context_.resources.environment.workers,
+                    [&] { bytes = EncodeLatin1(std::string_view(text).substr(0, size)); });
+    text.erase(0, size);
+    return output->Append(bytes, spiller_);
+  };
+  TL_RETURN_IF_ERROR(GetBytes(placeholder).VisitPieces([&](std::string_view piece) {
+    text.append(piece);
+    // The last character can continue in the next piece.
+    size_t size = text.size() - 1;
+    while (size > 0 && U8_IS_TRAIL(text[size])) --size;
+    TL_RETURN_IF_ERROR(convert_prefix(size));
+    return context_.check_interrupt();
+  }));
+  TL_RETURN_IF_ERROR(convert_prefix(text.size()));
+  return SpilledRange{output, 0, output->size()};
+}
+
+StatusOr<std::string> LargeValueStore::ConvertValue(std::string_view placeholder, bool is_json) {
   const std::pair key(std::string(placeholder), is_json);
   if (const auto known = conversions_.find(key); known != conversions_.end()) return known->second;
-  MemoryReservation memory;
-  TL_RETURN_IF_ERROR(
-      ReserveMemory((is_json ? kJsonMemoryFactor : 2) * GetBytes(placeholder).size, memory));
-  TL_ASSIGN_OR_RETURN(std::string bytes, LoadValue(placeholder));
-  io::RunOnWorker(*context_.resources.environment.workers, [&] {
-    if (is_json) {
-      const Value document = Value::Json(std::exchange(bytes, {}));
-      bytes = EncodeBinaryJson(document);
-    } else {
-      bytes = EncodeLatin1(bytes);
-    }
-  });
-  TL_ASSIGN_OR_RETURN(std::string result, AddBytes(bytes));
+  TL_ASSIGN_OR_RETURN(const SpilledRange bytes,
+                      is_json ? ConvertJson(placeholder) : ConvertToLatin1(placeholder));
+  TL_ASSIGN_OR_RETURN(std::string result, AddValue(bytes, /*timestamp=*/0));
   return conversions_[key] = std::move(result);
 }
 

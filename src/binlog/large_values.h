@@ -52,11 +52,13 @@ class LargeValueStore {
     Timestamp timestamp = 0;
   };
 
-  StatusOr<std::string> AddBytes(std::string_view bytes);
+  StatusOr<SpilledRange> SpillBytes(std::string_view bytes);
   // Returns the offset of the first placeholder from `offset` on, or npos.
   size_t FindPlaceholder(std::string_view text, size_t offset) const;
   const SpilledRange& GetBytes(std::string_view placeholder) const;
   StatusOr<std::string> LoadValue(std::string_view placeholder) const;
+  StatusOr<SpilledRange> ConvertJson(std::string_view placeholder);
+  StatusOr<SpilledRange> ConvertToLatin1(std::string_view placeholder);
   StatusOr<std::string> ConvertValue(std::string_view placeholder, bool is_json);
   Status ReserveMemory(size_t size, MemoryReservation& memory) const;
 

@@ -13,7 +13,6 @@ from tests.cluster.binary_log.replica import (
     wait_for_replica,
 )
 from tests.cluster.harness import query
-from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 def test_replica_gets_transactions_that_exceed_memory(start_cluster, mysql):
@@ -117,15 +116,7 @@ def test_readers_whose_cursors_are_dropped_get_the_same_events(start_cluster, tm
 
 
 @pytest.mark.parametrize(
-    "column_type",
-    [
-        pytest.param("LONGBLOB", id="bytes"),
-        pytest.param(
-            "JSON",
-            id="document",
-            marks=known_bug("journal/bugs/open/binary-log-converts-whole-values.md"),
-        ),
-    ],
+    "column_type", [pytest.param("LONGBLOB", id="bytes"), pytest.param("JSON", id="document")]
 )
 def test_large_row_keeps_an_aggregator_within_its_memory_limit(
     start_cluster, tmp_path, column_type
@@ -143,7 +134,7 @@ def test_large_row_keeps_an_aggregator_within_its_memory_limit(
     read_log(cluster.mysql_ports[0], file_name, "--raw", f"--result-file={tmp_path}/")
     assert (tmp_path / file_name).stat().st_size > 30_000_000
     growth = cluster.get_peak_memory("aggregator-0") - initial_memory
-    assert_known_bug_fixed(growth < 50 << 20, f"the peak has grown by {growth >> 20} MiB")
+    assert growth < 50 << 20, f"the peak has grown by {growth >> 20} MiB"
 
 
 def test_replica_gets_rows_with_large_values(cluster, connection, database, mysql):
@@ -162,6 +153,8 @@ def test_replica_gets_rows_with_large_values(cluster, connection, database, mysq
         "INSERT INTO t (id, n, bytes) VALUES (1, 1, REPEAT(0xff, 9000000)), (2, 2, 'a')",
         f"UPDATE t SET document = {document}, words = REPEAT('é', 600000), at = '2020-01-01'",
         "UPDATE t SET n = n + 2, bytes = REPEAT('b', 1048576 - id + 1)",
+        "UPDATE t SET document = JSON_OBJECT('a', document, 'b', JSON_ARRAY(words, at)),"
+        " words = CONCAT('a', REPEAT('€é', 700000))",
         "DELETE FROM t WHERE id = 2",
         "SET time_zone = DEFAULT",
     ]:

@@ -12,8 +12,8 @@ Charging the copies would only have stopped the log at that row.
 value of at least 1 MiB stays there, and the later stages get a placeholder with its hash. The event is sent from the files. JSON and
 latin1 values are converted on a worker, with a reservation that other readers wait for. The bytes of the events are the same.
 
-**Cost.** Such a value is written to a file once and read at least twice. [Some values](../../open/binary-log-converts-whole-values.md)
-are still loaded whole.
+**Cost.** Such a value is written to a file once and read at least twice. [Some values](binary-log-converts-whole-values.md)
+were still loaded whole.
 
 **Tests.** `test_large_row_keeps_an_aggregator_within_its_memory_limit` and
 `test_replica_gets_rows_with_large_values`.
