@@ -9,6 +9,7 @@
 #include "aggregator/session/session.h"
 #include "aggregator/session/table_accesses.h"
 #include "base/errors.h"
+#include "ddl/jobs/expiration_holds.h"
 #include "ddl/jobs/job.h"
 #include "locking/cluster_lock.h"
 #include "types/conversion.h"
@@ -170,11 +171,21 @@ Status TableLocks::AdmitDefinitionChange(std::span<const planner::TableUse> uses
   return session_->CheckServerIsWritable();
 }
 
-Status TableLocks::AdmitExpiringTable(std::string_view database, std::string_view name) {
-  if (!IsLoadingDump() || session_->metadata().catalog->FindTable(database, name) != nullptr) {
+Status TableLocks::AdmitExpiringTable(const sql::TableName& table, bool has_rows) {
+  if (!IsLoadingDump() ||
+      session_->metadata().catalog->FindTable(table.database, table.name) != nullptr) {
     return OkStatus();
   }
-  return PauseExpiration({std::string(database), std::string(name)}, /*may_lack_children=*/false);
+  return PauseExpiration(table, /*may_lack_children=*/has_rows);
+}
+
+Status TableLocks::AdmitNewName(const sql::TableName& old_name, const sql::TableName& new_name) {
+  const auto is_paused = [&](const std::string& name) {
+    return session_->thread().expiration_control().IsPaused(
+        {.database = old_name.database, .name = name});
+  };
+  if (!IsLoadingDump() || !is_paused(old_name.name)) return OkStatus();
+  return PauseExpiration(new_name, is_paused(ddl::MakeLoadMarkerName(old_name.name)));
 }
 
 void TableLocks::HandleQuit() {

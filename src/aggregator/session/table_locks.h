@@ -97,7 +97,9 @@ class TableLocks {
   void EndStatement();
 
   // Call it before the session creates a table of this name that may have a TTL.
-  Status AdmitExpiringTable(std::string_view database, std::string_view name);
+  Status AdmitExpiringTable(const sql::TableName& table, bool has_rows);
+  // Call it before the session renames a table. Pauses of the expiration apply to names.
+  Status AdmitNewName(const sql::TableName& old_name, const sql::TableName& new_name);
   // Call it if the client ends the session with a command. Otherwise its load is interrupted.
   void HandleQuit();
 

@@ -113,6 +113,14 @@ Status LockRenamedTables(const AccessCollector& collector, Session& session) {
   return session.table_locks().Acquire(TableLocks::Kind::kStatement, resources);
 }
 
+bool MayHaveTtl(const sql::CreateTable& command, const AccessCollector& collector) {
+  if (!command.like) return command.options.ttl.has_value();
+  const sql::TableName name = collector.Qualify(*command.like);
+  const catalog::TablePointer source =
+      collector.session.metadata().catalog->FindTable(name.database, name.name);
+  return source == nullptr || source->FindTtlColumn();
+}
+
 }  // namespace
 
 Status AdmitSchemaChange(const sql::DdlStatement& statement, Session& session) {
@@ -124,13 +132,20 @@ Status AdmitSchemaChange(const sql::DdlStatement& statement, Session& session) {
   if (!collector.allows_locked_tables && session.table_locks().Holds(TableLocks::Kind::kTables)) {
     return MakeLockedTablesError();
   }
+  const auto admit_new_name = [&](const sql::TableName& old_name, const sql::TableName& new_name) {
+    return session.table_locks().AdmitNewName(collector.Qualify(old_name),
+                                              collector.Qualify(new_name));
+  };
   if (const auto* alter = std::get_if<sql::AlterTable>(&statement.command)) {
+    if (alter->new_name) TL_RETURN_IF_ERROR(admit_new_name(alter->table, *alter->new_name));
     TL_RETURN_IF_ERROR(LockAlteredTable(*alter, session));
   } else if (const auto* create = std::get_if<sql::CreateTable>(&statement.command);
-             create != nullptr && create->options.ttl) {
-    const planner::TableUse& use = collector.uses.front();
-    TL_RETURN_IF_ERROR(session.table_locks().AdmitExpiringTable(use.database, use.name));
-  } else if (std::holds_alternative<sql::RenameTables>(statement.command)) {
+             create != nullptr && MayHaveTtl(*create, collector)) {
+    TL_RETURN_IF_ERROR(session.table_locks().AdmitExpiringTable(
+        collector.Qualify(create->table), /*has_rows=*/create->query != nullptr));
+  } else if (const auto* rename = std::get_if<sql::RenameTables>(&statement.command)) {
+    for (const auto& [old_name, new_name] : rename->renames)
+      TL_RETURN_IF_ERROR(admit_new_name(old_name, new_name));
     TL_RETURN_IF_ERROR(LockRenamedTables(collector, session));
   }
   return session.table_locks().AdmitDefinitionChange(collector.uses, collector.accesses);

@@ -241,6 +241,22 @@ TEST_F(ExpirationHoldTest, RowsExpireAfterALostConnectionHasInsertedOnlyIntoAnot
   EXPECT_EQ(CountCartsAfter(kResumptionTime), "0");
 }
 
+TEST_F(ExpirationHoldTest, AnInterruptedLoadKeepsParentsOfACopiedOrRenamedTable) {
+  const std::string definition = "(time DATETIME) TTL = time + INTERVAL 1 DAY";
+  // This row expires during the interruption, so only the marker of the load keeps it.
+  const std::string row = " SELECT NOW() - INTERVAL 1 DAY + INTERVAL 10 SECOND AS time";
+  Execute("CREATE TABLE prototype " + definition);
+  const auto expect_row_is_kept = [&](std::initializer_list<std::string_view> statements) {
+    LoadFile(0, statements);
+    EXPECT_EQ(CountCartsAfter(kResumptionTime), "1") << statements.end()[-1];
+    Execute("DROP TABLE carts");
+  };
+  expect_row_is_kept({"CREATE TABLE carts LIKE prototype", "INSERT INTO carts" + row});
+  expect_row_is_kept({"CREATE TABLE carts " + definition + row});
+  for (const char* rename : {"RENAME TABLE staging TO carts", "ALTER TABLE staging RENAME carts"})
+    expect_row_is_kept({"CREATE TABLE staging " + definition, "INSERT INTO staging" + row, rename});
+}
+
 TEST_F(ExpirationHoldTest, ARenamedTableExpiresOnlyIfItsLoadHasFinished) {
   for (const bool is_finished : {true, false}) {
     Execute("DROP TABLE IF EXISTS carts");
