@@ -14,8 +14,12 @@ namespace {
 
 // Such an error quotes a value, and does not name its table.
 bool IsValueError(uint16_t code) {
-  return code == errors::kIncorrectValue.number || code == errors::kIncorrectColumnValue.number ||
-         code == errors::kIncorrectFunctionValue.number || code == errors::kResultOutOfRange.number;
+  constexpr ErrorCode kValueErrors[] = {
+      errors::kIncorrectValue,   errors::kIncorrectColumnValue,   errors::kIncorrectFunctionValue,
+      errors::kResultOutOfRange, errors::kInvalidJsonColumnValue, errors::kInvalidJsonArgument,
+      errors::kInvalidJsonCast,  errors::kInvalidCharacterString, errors::kImpossibleConversion,
+      errors::kIllegalValue,     errors::kIncorrectLiteral,       errors::kUnknownLocale};
+  return std::ranges::count(kValueErrors, code, &ErrorCode::number) != 0;
 }
 
 bool CanRevealChild(uint16_t code) {

@@ -431,7 +431,7 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   if (!access::NeedsNewPlan(outcome.status())) {
     session.transaction().AddTables(plan, *session.metadata().catalog);
   }
-  if (!outcome.ok() || plan.is_ignore) {
+  if (!outcome.ok() || session.evaluation().warnings.count() != 0) {
     TL_RETURN_IF_ERROR(RedactChildTables(outcome.status(), plan.table_uses, session));
   }
   return outcome;

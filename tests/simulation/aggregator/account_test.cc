@@ -121,6 +121,41 @@ TEST_F(AccountTest, CascadeQuotesNoValueOfAnUnreadableChild) {
               ::testing::AllOf(IsError(1292), ::testing::Not(HasSubstr("secret"))));
 }
 
+TEST_F(AccountTest, NoConversionInACascadeQuotesAValueOfAnUnreadableChild) {
+  for (const char* text :
+       {"INSERT INTO items VALUES (1, 'a')", "CREATE USER clerk IDENTIFIED BY 'password'",
+        "GRANT DELETE ON items TO clerk"}) {
+    ASSERT_THAT(Query(text), ::testing::StartsWith("OK")) << text;
+  }
+  const auto clerk = ConnectAs(0, "clerk");
+  // The value is quoted as text, or in hexadecimal digits.
+  const auto quotes_value = ::testing::ContainsRegex("secret|736563726574");
+  for (const auto& [type, expression] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"JSON", "note"},
+           {"JSON", "CAST(note AS JSON)"},
+           {"INT", "CAST(JSON_QUOTE(note) AS JSON)"},
+           {"TEXT", "CONVERT(CONCAT(x'FF', BINARY note) USING utf8mb4)"},
+           {"TEXT", "FORMAT(1, 1, note)"}}) {
+    SCOPED_TRACE(expression);
+    ASSERT_EQ(Query(fmt::format("CREATE TABLE child (item_id INT, note TEXT, n {} AS (IF(item_id "
+                                "IS NULL, {}, NULL)), FOREIGN KEY (item_id) REFERENCES items (id) "
+                                "ON DELETE SET NULL)",
+                                type, expression)),
+              "OK");
+    const auto delete_item = [&](auto query) {
+      Query("DELETE FROM child");
+      Query("INSERT IGNORE INTO items VALUES (1, 'a')");
+      Query("INSERT INTO child (item_id, note) VALUES (1, 'secret')");
+      query("DELETE FROM items");
+      return query("SHOW WARNINGS");
+    };
+    EXPECT_THAT(delete_item([&](const char* text) { return Query(text); }), quotes_value);
+    EXPECT_THAT(delete_item([&](const char* text) { return clerk->Query(text); }),
+                ::testing::Not(quotes_value));
+    Query("DROP TABLE child");
+  }
+}
+
 TEST_F(AccountTest, ErrorOfAParentKeepsItsValueUnlessAChildHasThatColumn) {
   for (const char* text :
        {"CREATE TABLE parent (id INT PRIMARY KEY, due DATE)", "INSERT INTO parent VALUES (1, NULL)",
