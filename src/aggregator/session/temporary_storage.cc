@@ -137,6 +137,12 @@ Status TemporaryStorage::AcquireBlock() {
     return OkStatus();
   });
   if (next_id_ != end_id_) return OkStatus();  // Another session was faster.
+  // The statement has no effect either way, and that error would mean that its transaction is over.
+  if (HasErrorCode(status, errors::kOutcomeUnknown)) {
+    return MakeError(errors::kNoMaster,
+                     "The master aggregator failed while it assigned storage ids for temporary "
+                     "tables");
+  }
   TL_RETURN_IF_ERROR(status);
   next_id_ = first_id;
   end_id_ = first_id + kBlockSize;

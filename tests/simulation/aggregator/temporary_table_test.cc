@@ -92,6 +92,21 @@ TEST_F(TemporaryTableTest, SurvivesAFailoverAndNeedsNoMaster) {
   EXPECT_EQ(Query("SELECT SUM(n) FROM copy"), "5050");
 }
 
+// Error 1180 would tell the client that its transaction has ended, and may have committed.
+TEST_F(TemporaryTableTest, LostRequestForStorageIdsFailsOnlyTheStatement) {
+  Execute("CREATE TABLE t (n INT)");
+  const auto client = Connect(3);
+  ASSERT_EQ(client->Query("BEGIN"), "OK");
+  ASSERT_EQ(client->Query("INSERT INTO t VALUES (1)"), "OK 1");
+  for (int i = 0; i < 5; ++i) cluster_->GetAggregator(i).disk().SetStalled(true);
+  EXPECT_THAT(client->Query("CREATE TEMPORARY TABLE own (n INT)"), StartsWith("ERROR 1290"));
+  for (int i = 0; i < 5; ++i) cluster_->GetAggregator(i).disk().SetStalled(false);
+  cluster_->RunFor(5s);
+  EXPECT_EQ(client->Query("CREATE TEMPORARY TABLE own SELECT n FROM t"), "OK 1");
+  EXPECT_EQ(client->Query("COMMIT"), "OK");
+  EXPECT_EQ(Query("SELECT n FROM t"), "1");
+}
+
 TEST_F(TemporaryTableTest, IsExemptFromTableLocksAndBackups) {
   Execute("CREATE TABLE t (n INT)");
   Execute("LOCK TABLES t READ");
