@@ -61,13 +61,19 @@ Status BuildView(const Resources& resources, const catalog::TablePointer& table,
   }
   TL_ASSIGN_OR_RETURN(const plan::ViewDefinition definition,
                       planner::BindMaterializedView(table, view - views.begin()));
-  TL_ASSIGN_OR_RETURN(const auto progress,
-                      execution::ViewMerger(definition)
-                          .RunBatch(*resources.data_client, position.partition, /*can_build=*/true,
-                                    GetActiveVersion(resources)));
-  position.row_count += progress.row_count;
+  const auto progress = execution::ViewMerger(definition)
+                            .RunBatch(*resources.data_client, position.partition,
+                                      /*can_build=*/true, GetActiveVersion(resources));
+  // A job that waited for space would keep DROP TABLE from freeing it. Only the text distinguishes
+  // this refusal of a commit from other retryable errors.
+  if (HasErrorCode(progress.status(), errors::kRetryable) &&
+      GetMessage(progress.status()).starts_with("No space left on device")) {
+    return MakeErrorFromText(errors::kIo, GetMessage(progress.status()));
+  }
+  TL_RETURN_IF_ERROR(progress.status());
+  position.row_count += progress->row_count;
   // The partition stores the real position.
-  position.AdvanceTo(progress.has_more ? "\1" : "");
+  position.AdvanceTo(progress->has_more ? "\1" : "");
   return OkStatus();
 }
 

@@ -111,6 +111,17 @@ TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveDeletesRowsOfAMaterializedView) 
   EXPECT_EQ(Query("SELECT total FROM v"), "8");
 }
 
+TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveRollsBackTheBuildOfAMaterializedView) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a INT)");
+  Execute("INSERT INTO t VALUES (1, 1), (2, 2)");
+  UseHalfOfEachReserve();
+  EXPECT_THAT(Query("CREATE MATERIALIZED VIEW v AS SELECT SUM(a) AS total FROM t"),
+              testing::StartsWith("ERROR 1030: No space left on device"));
+  EXPECT_THAT(Query("SELECT total FROM v"), testing::StartsWith("ERROR 1146"));
+  Execute("DROP TABLE t");
+}
+
 TEST_F(FullDiskTest, LoadEndsIfHalfOfTheReserveIsUsedBeforeItsCommit) {
   StartSqlCluster({});
   Execute("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMTEXT)");

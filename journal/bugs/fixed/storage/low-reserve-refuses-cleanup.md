@@ -15,7 +15,8 @@ log of each view, and a load stores its outcome.
 
 **Cost.** These records can take the second half of the reserve. The keys of a commit are examined only while the reserve is low.
 
-**Limits.** In that state, merges and builds of materialized views wait for space, and so does `CREATE MATERIALIZED VIEW`. Queries stay exact.
+**Limits.** In that state, merges and builds of materialized views wait for space, and `CREATE MATERIALIZED VIEW`
+[fails](view-build-waits-for-space.md). Queries stay exact.
 
 **Tests.** `FullDiskTest.PairWithoutHalfOfItsReserveLogsSchemaChanges`, `FullDiskTest.PairWithoutHalfOfItsReserveDeletesRowsOfAMaterializedView`
 and `FullDiskTest.LoadEndsIfHalfOfTheReserveIsUsedBeforeItsCommit`.
