@@ -1,5 +1,7 @@
 // RESTORE ... UNTIL gives a consistent state at every archived moment, and refuses all others.
 
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -555,6 +557,18 @@ TEST_F(PointInTimeRestoreTest, UnusableLocationsAndMomentsAreRefused) {
   Execute("SET GLOBAL log_archive = DEFAULT");
   BackUp("unarchived");
   EXPECT_THAT(RestoreCopy(ReadTime(), "unarchived"), HasSubstr("while log_archive was set"));
+}
+
+// An expected failure: journal/bugs/open/unusable-log-archive-stays-set.md.
+TEST_F(PointInTimeRestoreTest, UnusableArchiveIsRevertedAlthoughItsAggregatorFails) {
+  StartArchivedCluster({});
+  const auto administrator = Connect(1);
+  administrator->SendQuery("SET GLOBAL log_archive = 'unshared'");
+  cluster_->RunFor(10s);
+  cluster_->GetAggregator(1).Kill();
+  cluster_->RunFor(60s);
+  const std::string location = Query("SELECT @@GLOBAL.log_archive");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(location, "s3://bucket/log"), "\"unshared\"");
 }
 
 TEST_F(PointInTimeRestoreTest, AccountsAreRestoredOnlyByAnAdministratorAndReplaceNone) {
