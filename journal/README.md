@@ -162,6 +162,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A standby refuses logins without TLS after only its source has rotated the secret (open)](bugs/open/standby-lacks-rotated-secret.md)
 - [A table lock needs most of its arbiters to continue or to end (open)](bugs/open/table-lock-needs-arbiters.md)
 - [A takeover needs all witnesses and a master (open)](bugs/open/takeover-needs-all-witnesses.md)
+- [An unusable log archive stays set if its aggregator fails (open)](bugs/open/unusable-log-archive-stays-set.md)
 
 ## Fixed bugs: archive
 
@@ -206,6 +207,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Names in account statements were not validated](bugs/fixed/clients/account-statement-names.md)
 - [The host % won over a pattern that starts with a wildcard](bugs/fixed/clients/any-host-precedes-pattern.md)
 - [The error of a cascade quoted a value of an unreadable child](bugs/fixed/clients/cascade-error-quotes-hidden-value.md)
+- [A JSON error of a cascade quoted a value of an unreadable child](bugs/fixed/clients/cascade-json-error-quotes-hidden-value.md)
 - [A column name ran as SQL when a dump was loaded into MySQL](bugs/fixed/clients/column-name-ends-comment.md)
 - [Computed results kept the display width of TINYINT(1)](bugs/fixed/clients/computed-tinyint-is-boolean.md)
 - [CREATE USER sufficed to take over an administrator](bugs/fixed/clients/create-user-changes-administrator.md)
@@ -609,6 +611,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Row expiration resumed before an interrupted load was complete](bugs/fixed/schema/expiration-during-interrupted-load.md)
 - [Inserts without foreign key checks stopped row expiration for hours, or for good](bugs/fixed/schema/expiration-hold-stops-live-table.md)
 - [Row expiration ignored `read_only`](bugs/fixed/schema/expiration-ignores-read-only.md)
+- [Rows expired during a load that copied or renamed its table](bugs/fixed/schema/expiration-misses-copied-and-renamed-tables.md)
 - [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)
 - [A cascade that always timed out stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-slow-cascade.md)
 - [Row expiration trusted the wall clock of one leaf](bugs/fixed/schema/expiration-trusts-one-clock.md)
@@ -847,6 +850,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The log for an absent partner filled the survivor's disk](bugs/fixed/storage/retained-log-fills-disk.md)
 - [A slow disk blocked the leaf threads, so reads of cached rows failed](bugs/fixed/storage/slow-disk-blocks-leaf-threads.md)
 - [An unreadable sector caused no failover](bugs/fixed/storage/unreadable-sector.md)
+- [CREATE MATERIALIZED VIEW waited without a deadline on a low disk reserve](bugs/fixed/storage/view-build-waits-for-space.md)
 
 ## Fixed bugs: transactions
 
@@ -911,6 +915,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A snapshot could not read a partition that it wrote after a move](bugs/fixed/transactions/snapshot-write-after-move.md)
 - [A locking read with LIMIT took the order of its subquery](bugs/fixed/transactions/subquery-order-in-locking-read.md)
 - [`FOR SHARE` in a summary did not lock its subqueries](bugs/fixed/transactions/summary-subquery-locks.md)
+- [CREATE TEMPORARY TABLE got error 1180 and left its transaction open](bugs/fixed/transactions/temporary-table-reports-unknown-outcome.md)
 - [UNLOCK TABLES did not commit](bugs/fixed/transactions/unlock-tables-commit.md)
 - [A locking read saw its unlocked tables outside the snapshot](bugs/fixed/transactions/unlocked-table-snapshot.md)
 - [A write of another table ended a table lock](bugs/fixed/transactions/unrelated-write-ends-table-lock.md)
