@@ -18,6 +18,8 @@ constexpr uint64_t kMaxUnitCount = 8000;
 
 class TurnWorkTest : public ClusterFixture {
  protected:
+  ~TurnWorkTest() override { EXPECT_TRUE(has_counted_work_); }
+
   void SetUp() override {
     // A read or commit up to these limits takes one turn. Lower limits let the table be small.
     StartSqlCluster({.leaf_count = 2,
@@ -36,6 +38,7 @@ class TurnWorkTest : public ClusterFixture {
     EXPECT_THAT(Query(sql), testing::Not(testing::StartsWith("ERROR"))) << sql.substr(0, 100);
     cluster_->RunFor(2s);
     const simulated_io::TurnWork work = simulated_io::TakeMaxTurnWork();
+    has_counted_work_ |= work.unit_count > 0;
     // Sanitizer builds count no allocations, and some statements touch no row.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
     EXPECT_GT(work.unit_count, 0);
@@ -48,6 +51,9 @@ class TurnWorkTest : public ClusterFixture {
     for (int count = 1; count < 1 << 14; count *= 2)
       ExpectShortTurns(fmt::format("INSERT INTO t SELECT id + {}, id, body FROM t", count));
   }
+
+ private:
+  bool has_counted_work_ = false;
 };
 
 TEST_F(TurnWorkTest, LargeWritesBesideAnOldSnapshot) {
