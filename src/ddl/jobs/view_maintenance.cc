@@ -245,12 +245,14 @@ StatusOr<execution::ViewMerger::Progress> ViewMaintainer::RunBatch(
   auto progress = merger.RunBatch(*resources_.data_client, partition, can_build && !is_paused,
                                   version, large_batch);
   if (progress.ok() && !is_paused && !progress->has_more) view.build_pauses.erase(partition);
-  if (!LacksMemory(progress.status())) return progress;
+  const bool lacks_memory = LacksMemory(progress.status());
+  // A build also pauses on a nearly full disk, so that the merges of the log continue.
+  if (!lacks_memory && !HasErrorCode(progress.status(), errors::kIo)) return progress;
   if (!is_paused) {
     BuildPause& pause = view.build_pauses[partition];
     pause.duration = std::clamp(2 * pause.duration, kMinBuildPause, kMaxBuildPause);
     pause.end_time = clock.GetMonotonicTime() + pause.duration;
-  } else if (GetReservedMemory() < GetMemoryBudget() / 2 &&
+  } else if (lacks_memory && GetReservedMemory() < GetMemoryBudget() / 2 &&
              version >= cluster_version::kSafetyFixes) {
     // Neither a build nor other statements have taken the memory.
     TL_RETURN_IF_ERROR(merger.RestartBuild(*resources_.data_client, partition));

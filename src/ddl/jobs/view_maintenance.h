@@ -29,7 +29,7 @@ class ViewMaintainer {
   ViewMaintainer(const Resources& resources, rpc::Endpoint job_thread);
 
  private:
-  // After a batch has lacked memory, its partition only merges until `end_time`.
+  // After a batch has lacked memory or disk space, its partition only merges until `end_time`.
   struct BuildPause {
     Duration duration{};
     MonotonicTime end_time;

@@ -12,6 +12,7 @@
 #include "execution/evaluation_host.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/maintenance/key_scan.h"
+#include "execution/maintenance/schema_change.h"
 #include "execution/malformed_error.h"
 #include "execution/views/view_log.h"
 #include "execution/views/view_log_reader.h"
@@ -243,9 +244,14 @@ class MergeWriteProgram final : public access::LoadedProgram {
       TL_RETURN_IF_ERROR(partition.Delete(merged_keys.emplace_back(keys.ReadString())));
     }
     if (!merged_keys.empty()) TL_RETURN_IF_ERROR(AdvanceLogStart(partition, merged_keys, header));
+    // A build adds the groups of further rows, so it must not take the reserve of the disk.
+    bool needs_space = !stored_header.is_complete &&
+                       (header.is_complete || header.next_row_key > stored_header.next_row_key);
     while (!batch.empty()) {
       const std::string_view key = batch.ReadString();
       const std::string_view value = batch.ReadString();
+      if (!value.empty() && std::exchange(needs_space, false))
+        TL_RETURN_IF_ERROR(CheckDiskSpace(partition));
       TL_RETURN_IF_ERROR(value.empty() ? partition.Delete(key) : partition.Put(key, value));
     }
     if (!batch.ok()) return MakeMalformedError("merge of a materialized view");

@@ -46,6 +46,10 @@ class MaterializedViewTest : public ForcedRecoveryTest {
     return count;
   }
 
+  void SetDisksNearlyFull(bool is_nearly_full) {
+    for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetNearlyFull(is_nearly_full);
+  }
+
   std::string QueryViewStatus() {
     return Query("SELECT STATE, UNMERGED_ENTRY_COUNT FROM information_schema.MATERIALIZED_VIEWS");
   }
@@ -243,6 +247,29 @@ TEST_F(MaterializedViewTest, StatusShowsTheBuildAndTheBacklog) {
   EXPECT_THAT(QueryViewStatus(), StartsWith("building,"));
   WaitForMerge();
   EXPECT_EQ(QueryViewStatus(), "ready,0");
+}
+
+TEST_F(MaterializedViewTest, NearlyFullDisksStopBuildsButNotMerges) {
+  SetDisksNearlyFull(true);
+  EXPECT_THAT(Query("CREATE MATERIALIZED VIEW size AS SELECT COUNT(*) AS n FROM items"),
+              StartsWith("ERROR 1030: No space left on device"));
+  Execute("DROP MATERIALIZED VIEW IF EXISTS size");
+  Execute("UPDATE items SET stock = 0 WHERE id <= 2");
+  WaitForMerge();
+  EXPECT_EQ(QueryViewStatus(), "ready,0");
+
+  // The leaves build the replaced view in the background.
+  SetDisksNearlyFull(false);
+  Execute("ALTER TABLE items MODIFY stock DECIMAL(9, 1) NOT NULL");
+  SetDisksNearlyFull(true);
+  Execute("UPDATE items SET stock = -1 WHERE id <= 2");
+  cluster_->RunFor(20s);
+  EXPECT_EQ(QueryViewStatus(), "building,0");
+  EXPECT_EQ(Query("SELECT lowest FROM totals"), "-1.0;-1.0");
+  SetDisksNearlyFull(false);
+  cluster_->RunFor(70s);
+  EXPECT_EQ(QueryViewStatus(), "ready,0");
+  EXPECT_EQ(Query("SELECT lowest FROM totals"), "-1.0;-1.0");
 }
 
 TEST_F(MaterializedViewTest, IsMergedAfterAFailoverAndWithoutAMaster) {
