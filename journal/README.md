@@ -850,6 +850,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The log for an absent partner filled the survivor's disk](bugs/fixed/storage/retained-log-fills-disk.md)
 - [A slow disk blocked the leaf threads, so reads of cached rows failed](bugs/fixed/storage/slow-disk-blocks-leaf-threads.md)
 - [An unreadable sector caused no failover](bugs/fixed/storage/unreadable-sector.md)
+- [The build of a materialized view took the reserve of both disks of a pair](bugs/fixed/storage/view-build-fills-disks.md)
 - [CREATE MATERIALIZED VIEW waited without a deadline on a low disk reserve](bugs/fixed/storage/view-build-waits-for-space.md)
 
 ## Fixed bugs: transactions
