@@ -34,6 +34,17 @@ def connections(mysql_port, cluster, database):
         ("MODIFY size ENUM('s', 'm')", 0),
         ("DROP name", 0),
         ("DROP KEY size, ADD KEY size (size)", 0),
+        ("DROP KEY size, ADD KEY (size)", 0),
+        ("DROP KEY size, ADD KEY (a)", 1845),
+        ("DROP PRIMARY KEY, ADD PRIMARY KEY (id)", 0),
+        ("DROP PRIMARY KEY, ADD PRIMARY KEY (id, total)", 1845),
+        ("ADD b INT REFERENCES t (id)", 0),
+        ("MODIFY size ENUM('S', 'm')", 0),
+        ("MODIFY size ENUM('m', 's')", 1846),
+        ("MODIFY kind SET('x') COLLATE utf8mb4_bin", 0),
+        ("MODIFY kind SET('x') CHARSET latin1", 0),
+        ("MODIFY total INT AS (ID + 01) STORED NOT NULL", 0),
+        ("MODIFY total INT AS (id + 2) STORED NOT NULL", 1845),
     ],
 )
 def test_instant_algorithm_is_refused_as_in_mysql(connections, clause, expected_error):
@@ -41,7 +52,7 @@ def test_instant_algorithm_is_refused_as_in_mysql(connections, clause, expected_
         query(
             server,
             "CREATE TABLE t (id INT PRIMARY KEY, a INT, name VARCHAR(9), size ENUM('s'),"
-            " KEY (size))",
+            " kind SET('x'), total INT AS (id + 1) STORED NOT NULL, KEY (size))",
         )
         outcome = execute(server, f"ALTER TABLE t {clause}, ALGORITHM = INSTANT")
         assert outcome.error == expected_error

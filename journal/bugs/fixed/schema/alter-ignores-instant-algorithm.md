@@ -7,7 +7,7 @@
 **Cause.** The algorithm was parsed and ignored.
 
 **Fix.** `INSTANT` gets error 1845 or 1846 if the job would read rows and MySQL refuses the change too. A channel is exempt, because its
-source has run the statement. `REFERENCES` in a column definition is refused too, although MySQL 8.4 ignores it.
+source has run the statement. The first version [refused too much](instant-algorithm-refuses-accepted-changes.md).
 
 **Cost.** None.
 
