@@ -58,6 +58,21 @@ bool MayUseTimeZone(const Expression& root) {
   return false;
 }
 
+bool MayUseCurrentDate(const Expression& root) {
+  const ExpressionList& arguments = root.arguments();
+  const auto is_time = [](const ExpressionPtr& value) { return value->type().id == TypeId::kTime; };
+  const auto has_date = [](const ExpressionPtr& value) { return value->type().HasDate(); };
+  const bool converts_time =
+      std::ranges::any_of(arguments, is_time) &&
+      (std::ranges::any_of(arguments, has_date) ||
+       !root.IsCall({kHour, kMinute, kSecond, kMicrosecond, kTimeToSec, kTimeFormat, kIsNull,
+                     kIsNotNull, kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual,
+                     kBetween, kIn}));
+  return converts_time || std::ranges::any_of(arguments, [](const ExpressionPtr& argument) {
+           return MayUseCurrentDate(*argument);
+         });
+}
+
 bool IsAllowedInDefinition(const Expression& root) {
   if (!root.HasAny(~unsigned{kUsesColumns})) return true;
   if (root.HasAny(~unsigned{kUsesColumns | kUsesStatementTime})) return false;

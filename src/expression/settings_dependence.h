@@ -10,6 +10,9 @@ namespace twinleaf::expression {
 // Returns whether `root` converts a TIMESTAMP, or reads a time from a text that can have an offset.
 bool MayUseTimeZone(const Expression& root);
 
+// Returns whether `root` may convert a TIME to a date, which is then that of the statement.
+bool MayUseCurrentDate(const Expression& root);
+
 // Returns whether `root` can be a generated column or a check. It then depends only on its row and
 // on settings such as the time zone.
 bool IsAllowedInDefinition(const Expression& root);

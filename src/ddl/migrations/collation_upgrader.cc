@@ -48,7 +48,9 @@ std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
     return {fmt::format("{}{}/lookup_indexes", kUpgradeFailurePrefix, upgrade.table->id)};
   if (!upgrade.checked_positions.empty())
     return {fmt::format("{}{}/generated_key_check", kUpgradeFailurePrefix, upgrade.table->id)};
-  if (upgrade.replaces_generated_keys)
+  if (upgrade.replaced_keys == ReplacedKeys::kForeign)
+    return {fmt::format("{}{}/generated_foreign_keys", kUpgradeFailurePrefix, upgrade.table->id)};
+  if (upgrade.replaced_keys == ReplacedKeys::kPrimaryAndShard)
     return {fmt::format("{}{}/generated_keys", kUpgradeFailurePrefix, upgrade.table->id)};
   if (upgrade.computes_generated_values)
     return {fmt::format("{}{}/generated_values", kUpgradeFailurePrefix, upgrade.table->id)};
@@ -63,25 +65,28 @@ std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
 
 // Returns the jobs that can correct the generated values of `table`. Each runs only if the earlier
 // ones have failed: new keys move all rows, so the first job just checks them, and they can
-// collide, so the last one keeps them.
+// collide or lack a parent, so the last ones keep them.
 std::vector<CollationUpgrade> ListGeneratedValueAttempts(const catalog::TablePointer& table,
                                                          const catalog::Catalog& catalog) {
-  const auto make_upgrade = [&](bool includes_keys) {
-    std::vector<uint32_t> positions = ListLegacyGeneratedColumns(*table, catalog, includes_keys);
+  const auto make_upgrade = [&](ReplacedKeys keys) {
+    std::vector<uint32_t> positions = ListLegacyGeneratedColumns(*table, catalog, keys);
     const bool rewrites_rows = !positions.empty();
     return CollationUpgrade{.table = table,
                             .positions = std::move(positions),
                             .rewrites_rows = rewrites_rows,
                             .computes_generated_values = true,
-                            .replaces_generated_keys = includes_keys};
+                            .replaced_keys = keys};
   };
-  const CollationUpgrade without_keys = make_upgrade(/*includes_keys=*/false);
-  const CollationUpgrade with_keys = make_upgrade(/*includes_keys=*/true);
+  const CollationUpgrade without_keys = make_upgrade(ReplacedKeys::kNone);
+  const CollationUpgrade with_keys = make_upgrade(ReplacedKeys::kPrimaryAndShard);
+  const CollationUpgrade with_foreign_keys = make_upgrade(ReplacedKeys::kForeign);
   CollationUpgrade with_check = without_keys;
-  std::ranges::set_difference(with_keys.positions, without_keys.positions,
+  std::ranges::set_difference(with_foreign_keys.positions, without_keys.positions,
                               std::back_inserter(with_check.checked_positions), std::greater());
   std::vector<CollationUpgrade> attempts;
-  if (!with_check.checked_positions.empty()) attempts = {with_check, with_keys};
+  if (!with_check.checked_positions.empty()) attempts.push_back(with_check);
+  if (with_foreign_keys.positions != with_keys.positions) attempts.push_back(with_foreign_keys);
+  if (with_keys.positions != without_keys.positions) attempts.push_back(with_keys);
   if (!without_keys.positions.empty()) attempts.push_back(without_keys);
   return attempts;
 }

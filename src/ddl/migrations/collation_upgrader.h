@@ -11,6 +11,7 @@
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
 #include "ddl/definitions/change_builder.h"
+#include "ddl/migrations/generated_values.h"
 #include "ddl/migrations/legacy_keys.h"
 #include "io/fiber.h"
 
@@ -28,10 +29,10 @@ struct CollationUpgrade {
   bool rewrites_rows = false;
   bool computes_generated_values = false;  // Those at `positions`. No collation changes.
   bool drops_lookup_indexes = false;       // Those of its foreign keys. Nothing else changes.
-  // The generated columns of the primary and shard keys, and their generated inputs, are either
+  // The generated columns of keys, and their generated inputs, are either
   // compared with their expressions, or included in `positions`, or neither.
   std::vector<uint32_t> checked_positions = {};
-  bool replaces_generated_keys = false;
+  ReplacedKeys replaced_keys = ReplacedKeys::kNone;
 };
 
 // Omits the columns in `colliding_scopes`, those with members that would be equal, those that must

@@ -11,13 +11,15 @@
 // generated values than INSERT does.
 namespace twinleaf::ddl {
 
+// The keys whose generated columns a job replaces. Each value includes the previous one.
+enum class ReplacedKeys : uint8_t { kNone, kPrimaryAndShard, kForeign };
+
 // Returns the positions of the generated columns of `table` that the upgrade computes again, in
-// descending order. It omits those of foreign keys, those that depend on the settings of the
-// session that wrote the row, and the inputs of both. Without `includes_keys`, the primary and
-// shard keys are omitted too.
+// descending order. It omits those that a foreign key references, those of other keys than `keys`,
+// those that depend on the settings or the date of the row's writer, and the inputs of all these.
 std::vector<uint32_t> ListLegacyGeneratedColumns(const catalog::Table& table,
                                                  const catalog::Catalog& catalog,
-                                                 bool includes_keys);
+                                                 ReplacedKeys keys);
 
 }  // namespace twinleaf::ddl
 

@@ -15,18 +15,6 @@ namespace {
 
 using expression::FunctionId;
 
-// A TIME gets the date of the statement wherever it needs one.
-bool MayUseCurrentDate(const expression::Expression& node) {
-  const auto is_time = [](const Expression& value) { return value->type().id == TypeId::kTime; };
-  const auto has_date = [](const Expression& value) { return value->type().HasDate(); };
-  using enum FunctionId;
-  return std::ranges::any_of(node.arguments(), is_time) &&
-         (std::ranges::any_of(node.arguments(), has_date) ||
-          !node.IsCall({kHour, kMinute, kSecond, kMicrosecond, kTimeToSec, kTimeFormat, kIsNull,
-                        kIsNotNull, kEqual, kNotEqual, kLess, kLessOrEqual, kGreater,
-                        kGreaterOrEqual, kBetween, kIn}));
-}
-
 class DefinitionBuilder {
  public:
   DefinitionBuilder(plan::ViewDefinition& definition, const Source& source)
@@ -55,11 +43,7 @@ class DefinitionBuilder {
  private:
   // Returns `value` for an input row, and records the settings that it depends on.
   StatusOr<Expression> ConvertExpression(const Expression& value) {
-    bool is_deterministic = !value->HasAny(~unsigned{expression::kUsesColumns});
-    VisitNodes(*value, [&](const expression::Expression& node) {
-      is_deterministic &= !MayUseCurrentDate(node);
-    });
-    if (!is_deterministic) {
+    if (value->HasAny(~unsigned{expression::kUsesColumns}) || MayUseCurrentDate(*value)) {
       return MakeUnsupportedViewError(
           fmt::format("the nondeterministic expression {}", FormatExpression(*value)));
     }

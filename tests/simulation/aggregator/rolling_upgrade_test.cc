@@ -176,6 +176,23 @@ TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedValuesAgainExceptLoc
             "t,succeeded");
 }
 
+TEST_F(UnfinalizedClusterTest, FinalizationKeepsGeneratedValuesWithTheDateOfTheirWrite) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute(
+      "CREATE TABLE t (clock TIME, due DATETIME, started DATETIME AS (clock) STORED, y YEAR AS "
+      "(clock) STORED, delay INT AS (TIMESTAMPDIFF(MINUTE, due, clock)) STORED, is_early BOOL AS "
+      "(due > clock) STORED, part INT AS (HOUR(clock)))");
+  Execute("SET timestamp = 1000000000");
+  Execute("INSERT INTO t (clock, due) VALUES ('10:05:00', '2001-09-10 10:00:00')");
+  Execute("SET timestamp = DEFAULT");
+  const std::string values = Query("SELECT started, y, delay, is_early FROM t");
+  ReplaceGeneration(6, "(minute(`clock`))");
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(20s);
+  EXPECT_EQ(Query("SELECT started, y, delay, is_early, part FROM t"), values + ",5");
+  EXPECT_THAT(values, testing::StartsWith("2001-09-09 10:05:00,"));
+}
+
 TEST_F(UnfinalizedClusterTest, ExpressionsThatTheOldReleaseRejectsNeedFinalization) {
   StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
   Execute("CREATE TABLE t (id INT PRIMARY KEY, note TEXT, name VARCHAR(1000))");
@@ -254,6 +271,59 @@ TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedKeysAgainDuringUpdat
   EXPECT_GT(update_count, 0);
   for (int a = 0; a < kRowCount; ++a)
     EXPECT_EQ(Query(fmt::format("SELECT a FROM t WHERE code = {}", a + 1)), std::to_string(a));
+}
+
+TEST_F(UnfinalizedClusterTest, FinalizationComputesAGeneratedForeignKeyAgainDuringWrites) {
+  constexpr int kRowCount = 40;
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
+  Execute(
+      "CREATE TABLE t (id INT PRIMARY KEY, a INT, code INT AS (a) STORED, FOREIGN KEY (code) "
+      "REFERENCES parent (id))");
+  for (int id = 0; id <= kRowCount; ++id)
+    Execute(fmt::format("INSERT INTO parent VALUES ({})", id));
+  Execute(fmt::format("INSERT INTO t (id, a) SELECT id, id FROM parent WHERE id < {}", kRowCount));
+  ReplaceGeneration(2, "((`a` + 1))");
+  const std::string definition = Query("SHOW CREATE TABLE t");
+  const auto writer = Connect(1);
+  Execute("FINALIZE UPGRADE");
+  int row_count = kRowCount;
+  for (int id = kRowCount; id < 5000 && ListUpgradeJobStates() != "failed,succeeded"; ++id) {
+    const std::string answer =
+        writer->Query(fmt::format("INSERT INTO t (id, a) VALUES ({}, 0)", id));
+    ASSERT_THAT(answer,
+                testing::AnyOf(testing::StartsWith("OK"), testing::StartsWith("ERROR 1213")));
+    row_count += answer.starts_with("OK");
+    for (const char* violation :
+         {"INSERT INTO t (id, a) VALUES (-1, -5)", "DELETE FROM parent WHERE id = 7"}) {
+      ASSERT_THAT(writer->Query(violation), testing::StartsWith("ERROR"));
+    }
+  }
+  EXPECT_EQ(ListUpgradeJobStates(), "failed,succeeded");
+  EXPECT_GT(row_count, kRowCount);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t FORCE INDEX (code) WHERE code > 0 AND code = a + 1"),
+            std::to_string(row_count));
+  EXPECT_EQ(Query("SHOW CREATE TABLE t"), definition);
+  Execute("DELETE FROM parent WHERE id = 0");
+  EXPECT_THAT(Query(fmt::format("DELETE FROM parent WHERE id = {}", kRowCount)), HasSubstr("1451"));
+}
+
+TEST_F(UnfinalizedClusterTest, FinalizationKeepsAGeneratedForeignKeyThatWouldLackAParent) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
+  Execute(
+      "CREATE TABLE t (a INT, code INT AS (a) STORED, id INT AS (a) STORED PRIMARY KEY, FOREIGN "
+      "KEY (code) REFERENCES parent (id) ON DELETE CASCADE)");
+  Execute("INSERT INTO parent VALUES (1)");
+  Execute("INSERT INTO t (a) VALUES (1)");
+  ReplaceGeneration(1, "((`a` + 1))");
+  ReplaceGeneration(2, "((`a` + 2))");
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(40s);
+  EXPECT_EQ(ListUpgradeJobStates(), "failed,failed,succeeded");
+  EXPECT_EQ(Query("SELECT code, id FROM t"), "1,3");
+  Execute("DELETE FROM parent");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "0");
 }
 
 // An expected failure: journal/bugs/open/some-generated-values-stay-wrong.md.
