@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
+#include "expression/coercion/coercion.h"
 #include "expression/operands/operand.h"
+#include "types/utf8.h"
 
 namespace twinleaf::binder {
 namespace {
@@ -43,6 +46,17 @@ bool StandsForOtherType(const Expression& value) {
          MakeFunctionSpecificOperand(value, expression::Conversion::kDouble) != nullptr;
 }
 
+// The format of a date can put any character into a created text.
+bool MayHaveNonAsciiFormat(const Expression& value) {
+  const ExpressionList& arguments = value->arguments();
+  if (arguments.size() > 1 && value->IsCall({FunctionId::kDateFormat, FunctionId::kTimeFormat,
+                                             FunctionId::kFromUnixtime})) {
+    const Value& format = arguments[1]->constant();
+    return format.kind() != ValueKind::kString || !IsAscii(format.GetString());
+  }
+  return std::ranges::any_of(arguments, MayHaveNonAsciiFormat);
+}
+
 // COLLATE or CAST would make the collation prevail over that of a column.
 StatusOr<Expression> ApplyCollation(Expression value, Collation collation) {
   return expression::MakeCall(
@@ -55,12 +69,9 @@ StatusOr<Expression> ApplyCollation(Expression value, Collation collation) {
 }  // namespace
 
 StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingState& state) {
-  // The literals of a view with another collation would conflict with the result. The keys of a
-  // materialized view are encoded in the default collation.
-  if (!IsCreatedText(value) || state.collation != state.context.settings.connection_collation ||
-      (state.view != nullptr && state.view->materialized_table_id != 0)) {
+  // The literals of a view with another collation would conflict with the result.
+  if (!IsCreatedText(value) || state.collation != state.context.settings.connection_collation)
     return value;
-  }
   if (StandsForOtherType(value)) return value;
   return ApplyConnectionCollationToText(std::move(value), state);
 }
@@ -71,13 +82,26 @@ StatusOr<Expression> ApplyConnectionCollationToText(Expression value, const Bind
   return ApplyCollation(std::move(value), *collation);
 }
 
-Status ApplyDefinitionCollation(ExpressionList& operands, const BindingState& state) {
+Status ApplyDefinitionCollation(ExpressionList& operands, const Scope& row,
+                                const BindingState& state) {
   const auto is_plain_text = [](const Expression& operand) {
     return IsCreatedText(operand) && !StandsForOtherType(operand);
   };
-  if (state.stored_expression_depth == 0 || !std::ranges::all_of(operands, is_plain_text))
+  const std::vector<ScopeColumn>& columns = row.columns.qualified;
+  // A materialized view is a stored expression too, but has a query.
+  if (state.stored_expression_depth == 0 || row.query != nullptr || columns.empty() ||
+      columns[0].table == nullptr || !std::ranges::all_of(operands, is_plain_text)) {
     return OkStatus();
-  TL_ASSIGN_OR_RETURN(operands[0], ApplyCollation(operands[0], Collation::kUtf8mb4GeneralCi));
+  }
+  const Collation collation =
+      FindCollation(columns[0].table->collation).value_or(kDefaultCollation);
+  if (collation == kDefaultCollation || collation == Collation::kBinary) return OkStatus();
+  // A smaller character set could give all the characters that it lacks one weight.
+  if (GetCollationInfo(collation).character_set != CharacterSet::kUtf8mb4 &&
+      std::ranges::any_of(operands, MayHaveNonAsciiFormat)) {
+    return OkStatus();
+  }
+  TL_ASSIGN_OR_RETURN(operands[0], ApplyCollation(operands[0], collation));
   return OkStatus();
 }
 
@@ -93,6 +117,47 @@ const Expression& RemoveConnectionCollation(const Expression& value) {
                           arguments[1]->constant() == Value::String("") &&
                           arguments[1]->type().collation != kDefaultCollation;
   return is_applied ? arguments[0] : value;
+}
+
+std::optional<Collation> FindComparisonCollation(const expression::Expression& node) {
+  using enum FunctionId;
+  constexpr expression::FunctionSet kComparingFunctions =
+      expression::kRelations | expression::kRegexFunctions |
+      expression::FunctionSet{kIn,        kBetween, kLike,       kStrcmp,  kField,
+                              kFindInSet, kLocate,  kInstr,      kNullif,  kSimpleCase,
+                              kGreatest,  kLeast,   kJsonSearch, kCharset, kCollation};
+  if (!node.IsCall(kComparingFunctions)) return std::nullopt;
+  const ExpressionList& arguments = node.arguments();
+  ExpressionList operands;
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    if (!node.IsCall(kSimpleCase) ||
+        !expression::IsResultArgument(kSimpleCase, i, arguments.size()))
+      operands.push_back(arguments[i]);
+  }
+  const auto is_string = [](const Expression& operand) { return operand->type().IsString(); };
+  // Beside a number, date or time, a relation converts the text.
+  if (node.IsCall(expression::kRelations)
+          ? !std::ranges::all_of(operands, is_string)
+          : node.IsCall({kIn, kBetween}) &&
+                (operands[0]->type().IsTemporal() || operands[0]->type().IsNumeric())) {
+    return std::nullopt;
+  }
+  return expression::DeriveCollation(operands, "").collation;
+}
+
+Expression RemoveUnusedCollations(const Expression& value) {
+  const auto replace = [](const Expression& node) -> Expression {
+    if (const Expression& text = RemoveConnectionCollation(node); text != node)
+      return RemoveUnusedCollations(text);
+    const std::optional<Collation> collation = FindComparisonCollation(*node);
+    if (!collation) return nullptr;
+    ExpressionList arguments = node->arguments();
+    for (Expression& argument : arguments) argument = RemoveUnusedCollations(argument);
+    if (arguments == node->arguments()) return node;
+    const auto call = expression::MakeCall(node->function_id(), std::move(arguments));
+    return call.ok() && FindComparisonCollation(**call) == collation ? *call : node;
+  };
+  return expression::Rewrite(value, replace).value_or(value);
 }
 
 }  // namespace twinleaf::binder

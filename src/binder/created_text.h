@@ -1,7 +1,10 @@
 #ifndef TWINLEAF_BINDER_CREATED_TEXT_H_
 #define TWINLEAF_BINDER_CREATED_TEXT_H_
 
+#include <optional>
+
 #include "binder/binding_state.h"
+#include "binder/scope.h"
 
 // Text that no argument gives a collation, as from MD5() or DATE_FORMAT(), has that of the
 // connection. The expression library knows no connection, and gives it the default collation.
@@ -19,11 +22,20 @@ StatusOr<Expression> ApplyConnectionCollationToText(Expression value, const Bind
 Collation GetResultCollation(const Output& output, const BindingState& state);
 
 // Call it for the `operands` of a comparison. If they are all such texts in the definition of a
-// table, it makes them compare as in MySQL's utf8mb3_general_ci, which ignores trailing spaces.
-Status ApplyDefinitionCollation(ExpressionList& operands, const BindingState& state);
+// table, it makes them compare in the table's collation, as in MySQL. `row` has the table's
+// columns.
+Status ApplyDefinitionCollation(ExpressionList& operands, const Scope& row,
+                                const BindingState& state);
 
 // Returns the argument of ApplyConnectionCollation() that gave `value`, or else `value`.
 const Expression& RemoveConnectionCollation(const Expression& value);
+
+// Returns the collation in which `node` itself compares or searches texts, if it does.
+std::optional<Collation> FindComparisonCollation(const expression::Expression& node);
+
+// Undoes ApplyConnectionCollation() wherever no comparison within `value` depends on it. The result
+// has the same characters as `value`, but can have another collation.
+Expression RemoveUnusedCollations(const Expression& value);
 
 }  // namespace twinleaf::binder
 

@@ -17,6 +17,7 @@
 #include "expression/coercion/coercion.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
+#include "types/copied_number.h"
 #include "types/row_encoding.h"
 
 namespace twinleaf::binder {
@@ -48,6 +49,13 @@ void AddSubqueryInputs(const LogicalQueryPointer& volatile_fields,
   for (const ExpressionList& row : rows) inputs.insert(inputs.end(), row.begin(), row.end());
 }
 
+bool IsUnsignedInPlaceOfSigned(const Expression& value, const PlanContext& context) {
+  return value->kind() == ExpressionKind::kParameter && value->type().IsInteger() &&
+         value->type().is_unsigned && value->index() < context.parameter_types.size() &&
+         context.parameter_types[value->index()].type.IsInteger() &&
+         !context.parameter_types[value->index()].type.is_unsigned;
+}
+
 }  // namespace
 
 StatusOr<Expression> ExpressionBinder::BindExpression(const sql::Expression& node, Scope& scope) {
@@ -58,7 +66,29 @@ StatusOr<Expression> ExpressionBinder::BindExpression(const sql::Expression& nod
 
 StatusOr<Expression> ExpressionBinder::BindColumnValue(const sql::Expression& node,
                                                        const DataType& column, Scope& scope) {
-  return BindInContext(node, {column, ParameterType::Usage::kInput}, scope);
+  TL_ASSIGN_OR_RETURN(Expression value,
+                      BindInContext(node, {column, ParameterType::Usage::kInput}, scope));
+  if (!HasFixedDigits(column)) return value;
+  if (state_.context.writes_row_images && value->type().IsFloatingPoint())
+    return expression::MakeCast(std::move(value), MakeCopiedNumberType(column));
+  const bool is_proposed_value =
+      insert_target_ != nullptr && IsColumn(value) && value->index() >= first_proposed_slot_ &&
+      value->index() < first_proposed_slot_ + insert_target_->table->columns.size();
+  if (!is_proposed_value) {
+    if (node.kind != Kind::kColumn) return value;
+    const auto source = FindColumn(scope.columns, node, scope.clause.name);
+    if (!source.ok() || *source == nullptr || (*source)->table == nullptr) return value;
+  }
+  return MarkColumnCopy(std::move(value), column);
+}
+
+Expression ExpressionBinder::MarkColumnCopy(Expression value, const DataType& column) const {
+  const PlanContext& context = state_.context;
+  if (context.active_version < cluster_version::kSafetyFixes || context.converts_stored_values ||
+      !IsCopiedUnrounded(value->type(), column)) {
+    return value;
+  }
+  return expression::MakeCast(std::move(value), MakeCopiedNumberType(column));
 }
 
 StatusOr<Expression> ExpressionBinder::BindCondition(const sql::Expression& node, Scope& scope,
@@ -324,8 +354,11 @@ StatusOr<Expression> ExpressionBinder::BindCall(FunctionId function, const sql::
   TL_RETURN_IF_ERROR(state_.AddLiteralChecks(function, arguments));
   variables_.FoldNullVariables(function, arguments);
   TL_RETURN_IF_ERROR(MatchWindowScale(function, scope, arguments));
+  // The negation of a parameter has the signedness of its derived type, whatever the client sent.
+  if (function == FunctionId::kNegate && IsUnsignedInPlaceOfSigned(arguments[0], state_.context))
+    return MakeCall(FunctionId::kSignedSubtract, {MakeConstant(Value::Int(0)), arguments[0]});
   if (function == FunctionId::kBetween)
-    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(arguments, state_));
+    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(arguments, scope, state_));
   return MakeCoercedCall(function, std::move(arguments), state_.IsStored());
 }
 
@@ -344,7 +377,7 @@ StatusOr<std::vector<ExpressionList>> ExpressionBinder::BindComparedRows(
     TL_RETURN_IF_ERROR(
         state_.AddLiteralChecks(rows.size() > 2 ? FunctionId::kIn : FunctionId::kEqual, fields));
     TL_RETURN_IF_ERROR(MatchWindowScale(FunctionId::kEqual, scope, fields));
-    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(fields, state_));
+    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(fields, scope, state_));
     for (size_t row = 0; row < rows.size(); ++row) rows[row][i] = std::move(fields[row]);
   }
   return rows;

@@ -24,6 +24,9 @@ class ExpressionBinder {
   // Binds the value that a statement gives to a column of type `column`.
   StatusOr<Expression> BindColumnValue(const sql::Expression& node, const DataType& column,
                                        Scope& scope);
+  // Returns `value`, which reads a column of a table, for an assignment to `column`. See
+  // types/copied_number.h.
+  Expression MarkColumnCopy(Expression value, const DataType& column) const;
   // Binds the condition of WHERE, ON or HAVING.
   StatusOr<Expression> BindCondition(const sql::Expression& node, Scope& scope,
                                      bool is_below_or = false);

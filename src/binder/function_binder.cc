@@ -111,7 +111,7 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
   variables_.FoldNullVariables(function, arguments);
   TL_RETURN_IF_ERROR(MatchWindowScale(function, scope, arguments));
   if (function == FunctionId::kStrcmp || function == FunctionId::kField)
-    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(arguments, state_));
+    TL_RETURN_IF_ERROR(ApplyDefinitionCollation(arguments, scope, state_));
   // Only a table's checks need JSON_VALID() to parse bytes.
   const bool is_stored =
       state_.IsStored() && (function != FunctionId::kJsonValid || state_.view_depth == 0);

@@ -242,6 +242,7 @@ class Substitution {
     const DataType& type = value->type();
     return value->kind() == pattern->kind() && value->function_id() == pattern->function_id() &&
            value->index() == pattern->index() && type.collation == pattern->type().collation &&
+           FindComparisonCollation(*value) == FindComparisonCollation(*pattern) &&
            (value->kind() != ExpressionKind::kCast ||
             type.WithNullable(true) == pattern->type().WithNullable(true)) &&
            std::ranges::equal(

@@ -88,6 +88,8 @@ struct PlanContext {
   // an explicit AUTO_INCREMENT value.
   bool converts_stored_values = false;
   bool keeps_zero_ids = false;
+  // For the statements of a channel, whose numbers FLOAT(M,D) and DOUBLE(M,D) do not round.
+  bool writes_row_images = false;
   size_t max_work = kMaxPlanningWork;  // Beyond it, planning fails with errors::kStatementTooLarge.
 };
 

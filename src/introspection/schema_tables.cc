@@ -159,7 +159,10 @@ Table DescribeView(const catalog::View& view, const catalog::Catalog& catalog) {
   const auto plan = ddl::PlanView(view, catalog, FindVirtualTable);
   if (!plan.ok() || plan->columns.size() != view.column_names.size()) return table;
   for (size_t i = 0; i < plan->columns.size(); ++i) {
-    table.columns.push_back({.name = view.column_names[i], .type = plan->columns[i].type});
+    const logical::ResultColumn& column = plan->columns[i];
+    table.columns.push_back({.name = view.column_names[i], .type = column.type});
+    if (column.table != nullptr)
+      table.columns.back().comment = column.table->columns[column.position].comment;
   }
   return table;
 }

@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "types/coercion.h"
 #include "types/conversion.h"
+#include "types/copied_number.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/latin1.h"
@@ -222,7 +223,7 @@ class Assignment {
     if (syntax != NumberSyntax::kComplete) TL_RETURN_IF_ERROR(ReportTruncation());
     double maximum = column_.id == TypeId::kFloat ? std::numeric_limits<float>::max()
                                                   : std::numeric_limits<double>::max();
-    if (column_.scale < kFloatingScale && column_.length != 0) {
+    if (HasFixedDigits(column_) && !IsCopiedNumberType(source_)) {
       const double factor = std::pow(10.0, column_.scale);
       maximum = std::min(maximum, std::pow(10.0, column_.length - column_.scale) - 1 / factor);
       number = std::floor(number) + std::rint((number - std::floor(number)) * factor) / factor;

@@ -85,3 +85,84 @@ def test_bits_are_converted_as_in_mysql(connections, kind):
         "SELECT HEX(a), HEX(b), HEX(c), HEX(d), HEX(e) FROM t",
     ]
     run_statements(connections, statements)
+
+
+@pytest.mark.parametrize(
+    "collation", ["utf8mb4_0900_ai_ci", "utf8mb4_bin", "utf8mb4_general_ci", "utf8mb3_general_ci"]
+)
+def test_definition_compares_created_texts_in_the_collation_of_its_table(connections, collation):
+    conditions = [
+        "HEX(id) = CONCAT(HEX(id), SPACE(1))",
+        "HEX(id) = LOWER(HEX(id))",
+        "DATE_FORMAT(day, '😀') = DATE_FORMAT(day, '😁')",
+        "DATE_FORMAT(day, pattern) = DATE_FORMAT(day, '😁')",
+    ]
+    columns = ", ".join(f"c{index} BOOL AS ({text})" for index, text in enumerate(conditions))
+    for server in connections:
+        query(
+            server,
+            f"CREATE TABLE t (id INT, day DATE, pattern TEXT CHARSET utf8mb4, {columns})"
+            f" COLLATE {collation}",
+        )
+        query(server, "INSERT INTO t (id, day, pattern) VALUES (10, '2020-01-01', '😀')")
+    run_statements(connections, ["SELECT * FROM t"])
+
+
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "INSERT INTO t (id, price) SELECT 2, price FROM t",
+        "INSERT INTO t (id, price) SELECT 2, plain FROM (SELECT plain FROM t LIMIT 1) d",
+        "INSERT INTO t (id, price) SELECT 2, price + 0 FROM t WHERE id = 1",
+        "INSERT INTO t (id, price) SELECT 2, MAX(price) FROM t",
+        "INSERT INTO t (id, plain, price) VALUES (2, 3.4567, plain)",
+        "INSERT INTO t (id, plain) VALUES (1, 3.456) ON DUPLICATE KEY UPDATE price = VALUES(plain)",
+        "INSERT INTO t (id, plain) VALUES (1, 3.456) AS n ON DUPLICATE KEY UPDATE price = n.plain",
+        "UPDATE t SET price = price",
+        "UPDATE t SET price = plain WHERE id = 1",
+        "UPDATE t SET price = maximum",
+        "UPDATE t SET positive = price",
+        "UPDATE t a JOIN t b USING (id) SET a.price = b.plain",
+        "UPDATE t SET finer = maximum",
+        "UPDATE t SET finer = maximum + 0",
+        "INSERT INTO t (id, finer) SELECT 2, maximum FROM t",
+    ],
+)
+def test_copy_of_a_floating_point_column_ignores_the_digits_of_its_target(connections, copy):
+    statements = [
+        "CREATE TABLE t (id INT PRIMARY KEY, price DOUBLE(10, 4), plain DOUBLE, maximum"
+        " FLOAT(8, 2), finer FLOAT(9, 3), positive DOUBLE(10, 2) UNSIGNED, UNIQUE (price, id))",
+        "CREATE TABLE child (price DOUBLE(10, 2), id INT)",
+        "INSERT INTO t (id, price, plain, maximum) VALUES (1, 1.2345, 2.3456, 999999.99)",
+        "ALTER TABLE t MODIFY price DOUBLE(10, 2)",
+        "INSERT INTO child SELECT price, id FROM t",
+        "ALTER TABLE child ADD FOREIGN KEY (price, id) REFERENCES t (price, id) ON UPDATE CASCADE",
+        copy,
+        "SELECT ROUND(price * 1e4), finer, ROUND(positive * 1e4) FROM t ORDER BY id",
+        "SELECT ROUND(price * 1e4) FROM child",
+    ]
+    run_statements(connections, statements)
+
+
+def test_column_of_a_view_has_the_comment_of_its_source(connections):
+    statements = [
+        "CREATE TABLE t (id INT COMMENT 'the key', name TEXT COMMENT 'the name')",
+        "CREATE VIEW v AS SELECT name AS label, id, id + 1 AS next_id FROM t",
+        "CREATE VIEW w AS SELECT DISTINCT label FROM v",
+        "SELECT column_comment FROM information_schema.columns WHERE table_schema = DATABASE()"
+        " ORDER BY table_name, ordinal_position",
+    ]
+    run_statements(connections, statements)
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["IS_IPV4(address)", "IS_IPV6(address)", "DEGREES(n)", "RADIANS(n)", "PERIOD_ADD(n, 1)"],
+)
+def test_checksum_includes_an_indexed_expression_that_is_never_null(connections, value):
+    statements = [
+        f"CREATE TABLE t (address CHAR(15) NOT NULL, n INT NOT NULL, KEY (({value})))",
+        "INSERT INTO t VALUES ('1.2.3.4', 202001)",
+        "CHECKSUM TABLE t",
+    ]
+    run_statements(connections, statements)

@@ -3,10 +3,9 @@
 **Found by** the author of [the fix for other checksums](../fixed/replication/checksum-differs-from-mysql.md).
 
 **Symptom.** The checksums of equal rows differ if an index has a text function of `NOT NULL` columns, and MySQL has created the
-table without strict mode. They also differ for `IS_IPV4()` of such a column.
+table without strict mode.
 
 **Cause.** The checksum includes MySQL's hidden column for the expression, and so its nullability. That depends on the `sql_mode`,
 which a table does not store. Storing it would be wrong for a migration, because a dump is loaded without strict mode.
 
-**Tests.** The cases `checksum-with-address-test` and `checksum-without-strict-mode`
-in `tests/differential/test_open_differences.py` are expected to fail.
+**Test.** The case `checksum-without-strict-mode` in `tests/differential/test_open_differences.py` is expected to fail.

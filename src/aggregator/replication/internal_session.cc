@@ -9,6 +9,7 @@
 #include "ddl/definitions/zoned_checks.h"
 #include "sql/lexer.h"
 #include "sql/parser.h"
+#include "types/copied_number.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -89,7 +90,8 @@ const catalog::Catalog& InternalSession::MakeColumnsAssignable(TableId id) {
 StatusOr<uint64_t> InternalSession::ExecuteRowChange(const catalog::Table& table,
                                                      std::string_view statement) {
   if (statement.find(binlog::kDocumentIntroducer) == std::string_view::npos &&
-      !DependsOnWriter(table)) {
+      !DependsOnWriter(table) &&
+      std::ranges::none_of(table.columns, HasFixedDigits, &catalog::Column::type)) {
     return Execute(statement);
   }
   Row documents;
@@ -104,6 +106,7 @@ StatusOr<uint64_t> InternalSession::ExecuteRowChange(const catalog::Table& table
     return session_.RunWithCurrentMetadata([&]() -> Status {
       planner::PlanContext context = MakePlanContext(request);
       context.catalog = &MakeColumnsAssignable(table.id);
+      context.writes_row_images = true;
       TL_ASSIGN_OR_RETURN(const PlanPointer plan, session_.compiler().Plan(*parsed, context));
       return ExecutePlanForClient(*plan, request);
     });

@@ -19,7 +19,8 @@ class InternalSession {
   // Returns the number of affected rows. `statement` must not have a result set.
   StatusOr<uint64_t> Execute(std::string_view statement);
   // The same for a change of `table` by a channel. It can have literals with
-  // binlog::kDocumentIntroducer, and assigns STORED generated columns like ordinary ones.
+  // binlog::kDocumentIntroducer, and assigns STORED generated columns like ordinary ones. The M
+  // and D of a FLOAT(M,D) or DOUBLE(M,D) do not change its values.
   StatusOr<uint64_t> ExecuteRowChange(const catalog::Table& table, std::string_view statement);
   // Returns the result of a scalar `query` as text, which is empty for NULL or without a row.
   StatusOr<std::string> QueryText(std::string_view query);

@@ -10,6 +10,7 @@
 #include "execution/statement.h"
 #include "execution/write/transitional_columns.h"
 #include "types/conversion.h"
+#include "types/copied_number.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::execution {
@@ -369,8 +370,10 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
     const catalog::Column& column = child.writer.table().columns[link.key->columns[i]];
     ConversionContext conversion{
         .strict = true, .allow_zero_dates = true, .allow_zero_date_parts = true};
-    if (!AssignToColumn(parent.columns[link.parent_columns[i]].type, column.type, {column.name},
-                        conversion, &new_key[i])
+    const DataType& parent_type = parent.columns[link.parent_columns[i]].type;
+    const bool is_copy = IsCopiedUnrounded(parent_type, column.type);
+    if (!AssignToColumn(is_copy ? MakeCopiedNumberType(column.type) : parent_type, column.type,
+                        {column.name}, conversion, &new_key[i])
              .ok()) {
       return MakeErrorFromText(errors::kRowIsReferenced, link.violation_message);
     }

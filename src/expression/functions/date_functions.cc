@@ -297,8 +297,10 @@ constexpr Function kFunctions[] = {
      [](const Invocation& call) { return MakeSeconds(call, call.GetInt(0)); }},
     {FunctionId::kSecToTime, "sec_to_time", "n", InferFromSeconds<TypeId::kTime>,
      ConvertSecondsToTime},
-    {FunctionId::kPeriodAdd, "period_add", "ii", InferInteger, UnwrapResult<AddToPeriod>},
-    {FunctionId::kPeriodDiff, "period_diff", "ii", InferInteger, UnwrapResult<SubtractPeriods>},
+    {FunctionId::kPeriodAdd, "period_add", "ii", InferInteger, UnwrapResult<AddToPeriod>,
+     Function::kNeverNull},
+    {FunctionId::kPeriodDiff, "period_diff", "ii", InferInteger, UnwrapResult<SubtractPeriods>,
+     Function::kNeverNull},
 };
 
 }  // namespace

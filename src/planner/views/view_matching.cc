@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "binder/created_text.h"
 #include "optimizer/access_path/key_ranges.h"
 #include "planner/views/time_buckets.h"
 
@@ -110,7 +111,15 @@ class ViewMatcher {
   }
 
  private:
+  // The definition's created texts have the default collation. The keys of a group's rows have
+  // equal bytes, so the collation of the result matters only for a minimum or maximum.
   bool MatchExpression(const Expression& value, const Expression& stored) {
+    if (MatchExactly(value, stored)) return true;
+    const Expression plain_value = binder::RemoveUnusedCollations(value);
+    return plain_value != value && MatchExactly(plain_value, stored);
+  }
+
+  bool MatchExactly(const Expression& value, const Expression& stored) {
     Requirements& required = scan_.requirements;
     const size_t old_count = required.size();
     if (AreEquivalent(value, stored, scan_.input_slots, &required)) return true;
@@ -152,6 +161,8 @@ class ViewMatcher {
     for (uint32_t i = 0; function != FunctionId::kNone && i < measures.size(); ++i) {
       const expression::AggregateCall& measure = measures[i]->call();
       if ((function == measure.function || function == FunctionId::kCount) &&
+          (function != FunctionId::kMin ||
+           call.arguments[0]->type().collation == measure.arguments[0]->type().collation) &&
           MatchExpression(call.arguments[0], measure.arguments[0])) {
         scan_.outputs.push_back({aggregate, OutputSource::kMeasure, i});
         return true;
@@ -233,7 +244,8 @@ StatusOr<std::vector<plan::IndexRange>> FindViewRanges(const plan::ViewScan& sca
     ExpressionList terms = GetBucketConditions(conjunct, scan);
     terms.push_back(conjunct);
     for (const Expression& term : terms) {
-      TL_ASSIGN_OR_RETURN(key_conjuncts.emplace_back(), expression::Rewrite(term, replace_key));
+      TL_ASSIGN_OR_RETURN(key_conjuncts.emplace_back(),
+                          expression::Rewrite(binder::RemoveUnusedCollations(term), replace_key));
     }
   }
   return optimizer::FindKeyRanges(key_slots, key_conjuncts, unknown_slots, 0);

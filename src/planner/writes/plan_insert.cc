@@ -465,10 +465,12 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
     steps.push_back(
         {target.columns[i], expression::MakeColumn(output.slot, output.column.type,
                                                    logical_.slots.GetName(output.slot))});
+    Expression& value = steps.back().value;
+    if (output.column.table != nullptr)
+      value = binder_.expressions().MarkColumnCopy(value, column_types[i]);
     // HAVING makes the assignments run before the sort, so each row repeats them for the upsert.
     if (output.value->IsCall(FunctionId::kSetUserVariable) && query->having &&
         !query->order.empty() && !statement.on_duplicate_key_update.empty()) {
-      Expression& value = steps.back().value;
       TL_ASSIGN_OR_RETURN(value, expression::MakeCall(FunctionId::kSetUserVariable,
                                                       {output.value->arguments()[0], value}));
     }

@@ -19,6 +19,55 @@ TEST_F(ViewSettingsTest, LiteralsHaveTheCollationOfTheCreator) {
       "utf8mb4_bin");
 }
 
+class CreatedTextTest : public ServerFixture {
+ protected:
+  void CreateTokens() {
+    ASSERT_EQ(Query("SET NAMES utf8mb4 COLLATE utf8mb4_bin"), "OK");
+    ASSERT_EQ(Query("CREATE TABLE visits (id INT PRIMARY KEY, token VARBINARY(3))"), "OK");
+    ASSERT_THAT(
+        Query("INSERT INTO visits VALUES (1, FROM_BASE64('abcd')), (2, FROM_BASE64('ABCD')), "
+              "(3, FROM_BASE64('ABCD')), (4, FROM_BASE64('Zzzz'))"),
+        testing::StartsWith("OK"));
+  }
+};
+
+TEST_F(CreatedTextTest, MaterializedViewHasTheCollationOfTheConnection) {
+  CreateTokens();
+  const std::pair<std::string_view, bool> queries[] = {
+      {"TO_BASE64(token) AS x, COUNT(*) AS n FROM visits {} GROUP BY x", true},
+      {"LEFT(TO_BASE64(token), 2) AS x, COUNT(MD5(id)) AS n FROM visits {} GROUP BY x", true},
+      {"COUNT(*) AS x FROM visits {} WHERE TO_BASE64(token) = 'ABCD'", true},
+      {"COUNT(*) AS x FROM visits {} WHERE TO_BASE64(token) = UPPER(TO_BASE64(token))", false},
+      {"MAX(TO_BASE64(token)) AS x FROM visits {}", false}};
+  for (const auto& [text, reads_view] : queries) {
+    SCOPED_TRACE(text);
+    const std::string definition = fmt::format(fmt::runtime(text), "");
+    ASSERT_EQ(Query("CREATE MATERIALIZED VIEW v AS SELECT " + definition), "OK");
+    const std::string expected =
+        Query("SELECT " + fmt::format(fmt::runtime(text), "USE INDEX ()") + " ORDER BY x");
+    EXPECT_EQ(Query("SELECT * FROM v ORDER BY x"), expected);
+    EXPECT_EQ(Query("SELECT " + definition + " ORDER BY x"), expected);
+    EXPECT_EQ(Query("EXPLAIN SELECT * FROM v").find("ViewScan") != std::string::npos, reads_view);
+    ASSERT_EQ(Query("DROP MATERIALIZED VIEW v"), "OK");
+  }
+}
+
+TEST_F(CreatedTextTest, IndexServesOnlyComparisonsInItsCollation) {
+  CreateTokens();
+  ASSERT_EQ(
+      Query("ALTER TABLE visits ADD KEY is_equal ((TO_BASE64(token) = 'ABCD')), ADD KEY digest "
+            "((CRC32(MD5(token))))"),
+      "OK");
+  constexpr std::string_view kSearch =
+      "SELECT COUNT(*) FROM visits WHERE (TO_BASE64(token) = 'ABCD') = 1";
+  EXPECT_EQ(Query(kSearch), "2");
+  EXPECT_THAT(Query("EXPLAIN SELECT id FROM visits WHERE CRC32(MD5(token)) = 7"),
+              testing::HasSubstr("index=digest"));
+  ASSERT_EQ(Query("SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci"), "OK");
+  EXPECT_EQ(Query(kSearch), "3");
+  EXPECT_THAT(Query(fmt::format("EXPLAIN {}", kSearch)), testing::HasSubstr("index=is_equal"));
+}
+
 TEST_F(ViewSettingsTest, CanBeCreatedOverTheStubViewOfADump) {
   for (const char* expression :
        {"details->>'$.a'", "TIMESTAMP(day, starts)", "ADDTIME(created, '01:00:00')",

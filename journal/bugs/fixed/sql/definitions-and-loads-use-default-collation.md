@@ -9,7 +9,7 @@ result of `HEX()` did not equal itself with a trailing space.
 
 **Fix.** The variable has the collation of the current database, if that is one of `utf8mb4` and the load names no character set. The
 collation of a function matters only if it is compared with other such results, so those comparisons use `_general_ci`. The results
-themselves keep the default collation, in which stored keys are encoded.
+themselves keep the default collation, in which stored keys are encoded. `_general_ci` was [a mistake](definition-takes-emojis-as-equal.md).
 
 **Cost.** None.
 
