@@ -708,7 +708,21 @@ bool CanChangeInPlace(const std::string& name, const DataType& old_type, const D
 }
 
 Status PlanTransition(const TableTransition& transition, ChangeBuilder& builder) {
-  return TransitionPlanner(transition, builder).Plan();
+  const Table& table = transition.new_table;
+  const auto is_recomputed = [&](uint32_t position) {
+    const Column& column = table.columns[position];
+    return column.IsGenerated() && transition.converted_columns.contains(column.id);
+  };
+  // New generated values need parents, so their foreign keys are validated like added ones.
+  TableTransition completed = transition;
+  for (const catalog::ForeignKey& key : table.foreign_keys) {
+    if (std::ranges::none_of(key.columns, is_recomputed) ||
+        !completed.added_foreign_keys.insert(key.name).second || key.References(table)) {
+      continue;
+    }
+    TL_RETURN_IF_ERROR(builder.LockTableIfExists({key.parent_database, key.parent_table}).status());
+  }
+  return TransitionPlanner(completed, builder).Plan();
 }
 
 void PlanReplacement(const TableTransition& transition, const Status& failure,
