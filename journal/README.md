@@ -127,7 +127,6 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A failure of the cluster clock's server delays writes and can refuse a snapshot (open)](bugs/open/clock-server-failure-disturbs-clients.md)
 - [Three kinds of deadlock do not occur in MySQL (open)](bugs/open/deadlocks-that-mysql-avoids.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
-- [A definition takes two formatted texts with different emojis as equal (open)](bugs/open/definition-takes-emojis-as-equal.md)
 - [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
 - [Row expiration resumes before a long interruption of a load has ended (open)](bugs/open/expiration-during-late-load.md)
 - [Row expiration pauses for longer than it must (open)](bugs/open/expiration-resumes-late.md)
@@ -146,6 +145,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf that had the only copy under release 0.2.0 can serve from a stale disk image (open)](bugs/open/only-copy-of-old-release-is-unverified.md)
 - [A partitioned aggregator admits a dropped account (open)](bugs/open/partitioned-aggregator-admits-dropped-account.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
+- [Rare expressions with operands of unrelated types differ from MySQL (open)](bugs/open/rare-mixes-of-operand-types.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
@@ -156,7 +156,8 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
-- [Wrong generated values of release 0.4.0 stay in foreign keys and in columns that depend on the time zone (open)](bugs/open/some-generated-values-stay-wrong.md)
+- [Some expressions in a definition ignore the collation of their table (open)](bugs/open/some-definitions-ignore-table-collation.md)
+- [Wrong generated values of release 0.4.0 stay in referenced columns and in columns that depend on their writer (open)](bugs/open/some-generated-values-stay-wrong.md)
 - [STORED columns differ after some changes for which MySQL copies a table (open)](bugs/open/some-table-copies-are-not-recognized.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A standby refuses logins without TLS after only its source has rotated the secret (open)](bugs/open/standby-lacks-rotated-secret.md)
@@ -543,6 +544,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
 - [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
 - [CHECKSUM TABLE differed from MySQL's for equal rows](bugs/fixed/replication/checksum-differs-from-mysql.md)
+- [CHECKSUM TABLE differed for an index on IS_IPV4()](bugs/fixed/replication/checksum-of-functions-without-null.md)
 - [CHECKSUM TABLE differed from MySQL's for indexes on some integer functions](bugs/fixed/replication/checksum-of-integer-functions.md)
 - [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
 - [One damaged block ended the binary log](bugs/fixed/replication/damaged-block-ends-binary-log.md)
@@ -619,6 +621,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [ADD FULLTEXT delayed the writers of its table](bugs/fixed/schema/fulltext-build-blocks-writers.md)
 - [A GLOBAL index prevented a foreign key to a reference or unsharded table](bugs/fixed/schema/global-index-refuses-foreign-key.md)
 - [IGNORE skipped rows for a schema job's temporary constraints](bugs/fixed/schema/ignore-temporary-checks.md)
+- [ALGORITHM = INSTANT refused changes that MySQL accepts](bugs/fixed/schema/instant-algorithm-refuses-accepted-changes.md)
 - [A busy or very large row kept a schema job from ending](bugs/fixed/schema/job-batch-timeouts.md)
 - [A schema job filled the disks of a pair](bugs/fixed/schema/job-fills-disk.md)
 - [A job never ended while two leaves could not reach each other](bugs/fixed/schema/job-hangs-on-leaf-link.md)
@@ -658,8 +661,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
 - [The job that computes generated values again refused valid rows](bugs/fixed/schema/upgrade-job-refuses-adjusted-values.md)
 - [The upgrade of generated values failed on a negative difference of unsigned columns](bugs/fixed/schema/upgrade-job-refuses-negative-difference.md)
+- [Wrong generated values of release 0.4.0 stayed in the referencing columns of foreign keys](bugs/fixed/schema/upgrade-keeps-wrong-foreign-keys.md)
 - [Wrong generated values of release 0.4.0 stayed in primary and shard keys](bugs/fixed/schema/upgrade-keeps-wrong-generated-keys.md)
 - [Wrong generated values of release 0.4.0 survived the upgrade](bugs/fixed/schema/upgrade-keeps-wrong-generated-values.md)
+- [The upgrade replaced generated values that have the date of their write](bugs/fixed/schema/upgrade-replaces-date-of-writer.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
 - [Definitions refused some expressions that MySQL accepts](bugs/fixed/schema/valid-expressions-refused-in-definitions.md)
 - [ADD COLUMN changed the rows of existing views](bugs/fixed/schema/view-rebinding.md)
@@ -684,10 +689,12 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Two references to a common table numbered its ties differently](bugs/fixed/sql/common-table-ties.md)
 - [JDBC read a computed TINYINT as a Boolean](bugs/fixed/sql/computed-boolean-length.md)
 - [A CHECK did not see the generated id](bugs/fixed/sql/constraint-on-generated-id.md)
+- [The copy of a FLOAT or DOUBLE column was rounded or refused](bugs/fixed/sql/copy-of-double-is-rounded.md)
 - [A DATE does not equal a text column that has a time of day](bugs/fixed/sql/date-compared-with-text-column.md)
 - [Some text results ignored the connection's collation](bugs/fixed/sql/default-collation-of-some-results.md)
 - [A default read a cast of the input instead of the stored value](bugs/fixed/sql/default-reads-cast-value.md)
 - [A default evaluated the inserted expression again](bugs/fixed/sql/default-repeated-inserted-expression.md)
+- [A definition compared created texts in the wrong collation](bugs/fixed/sql/definition-takes-emojis-as-equal.md)
 - [Table definitions and the variables of loads used the default collation](bugs/fixed/sql/definitions-and-loads-use-default-collation.md)
 - [A DELETE of a parent and its children gave error 1451](bugs/fixed/sql/delete-children-with-parent.md)
 - [DELETE IGNORE counted the rows that a foreign key had kept](bugs/fixed/sql/delete-ignore-counts-kept-rows.md)
@@ -760,6 +767,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A locking search by a global unique key found no row](bugs/fixed/sql/locking-search-through-lookup.md)
 - [Operands of unrelated types gave other answers than in MySQL](bugs/fixed/sql/mixed-expressions.md)
 - [Rare expressions with operands of unrelated types differed from MySQL](bugs/fixed/sql/mixed-operand-types.md)
+- [The negation of an unsigned parameter got error 1690](bugs/fixed/sql/negated-unsigned-parameter.md)
 - [Nested IN subqueries exhausted an aggregator](bugs/fixed/sql/nested-in-subquery.md)
 - [A nested `LIMIT` did not take the first rows of the index](bugs/fixed/sql/nested-limit-order.md)
 - [Two statements that release 0.4.0 accepted were refused](bugs/fixed/sql/new-refusals-of-stored-values.md)
@@ -819,11 +827,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Names of user variables ignored only the case of ASCII letters](bugs/fixed/sql/variable-name-case.md)
 - [A user variable replaced bytes by question marks](bugs/fixed/sql/variable-replaces-bytes.md)
 - [Subqueries and conditions missed the assignments of their statement](bugs/fixed/sql/variables-in-subqueries.md)
+- [The column of a view lacked the comment of its source](bugs/fixed/sql/view-column-lacks-comment.md)
 - [An unused part of a view listed the columns of a hidden table](bugs/fixed/sql/view-listed-hidden-columns.md)
 - [A materialized view had no rows for a range from the zero date](bugs/fixed/sql/view-range-invalid-bound.md)
 - [A view's rows depended on the reader's collation](bugs/fixed/sql/view-reader-collation.md)
 - [A materialized view answered for another time zone](bugs/fixed/sql/view-time-zone-of-text.md)
 - [A view used its reader's account for the grant tables and CURRENT_USER()](bugs/fixed/sql/view-used-reader-account.md)
+- [Materialized views and indexed expressions ignored collation_connection](bugs/fixed/sql/views-and-indexes-ignore-connection-collation.md)
 - [A row comparison with `RAND()` could not read a `ROLLUP` key or a computed group key](bugs/fixed/sql/volatile-comparison-of-rollup-key.md)
 - [A volatile derived table ran for each outer row](bugs/fixed/sql/volatile-derived-table.md)
 - [The left side of IN was evaluated for each item](bugs/fixed/sql/volatile-in-operand.md)
