@@ -176,6 +176,7 @@ class Experiment:
             self.fault_time = self.outage_start = time.monotonic()
             yield
             cluster.wait_until_healthy()
+            healthy_map_version = cluster.get_status()["map_version"]
             self.wait_for_service()
             time.sleep(COOLDOWN_SECONDS)
         finally:
@@ -187,6 +188,7 @@ class Experiment:
         self.final_state = read_final_state(cluster, self.database)
         self._check(end_time)
         self._check_demotions([*leaves, *aggregators])
+        self._check_dropped_replicas(healthy_map_version)
 
     def save_evidence(self, path: Path) -> None:
         """Writes the history as JSON lines: the fault's time, the final state, the operations."""
@@ -213,6 +215,14 @@ class Experiment:
         ):
             if node not in faulty_nodes:
                 self.report("false promotion", f"{node} {detail}", is_safety=False)
+
+    def _check_dropped_replicas(self, healthy_map_version: int) -> None:
+        """CHECK REPLICAS waits for a dropped replica, so its result does not show the drop."""
+        for node, detail in self.run_sql(
+            "SELECT node, detail FROM information_schema.cluster_events"
+            f" WHERE kind = 'replica_dropped' AND map_version > {healthy_map_version}"
+        ):
+            self.report("single copy", f"{node} {detail}", is_safety=False)
 
     def _check(self, end_time: float) -> None:
         operations, result = self._operations, self.result

@@ -27,7 +27,8 @@ experiment, all checks after 8 of 8 stalls were `equal`. The aggregator also ver
 
 After `different`, each leaf saves its copy in `shard-N/diverged/`, once for each partition and boot. The files together may take
 half of the free space, because a full disk would stop both leaves at once. The fault checker
-reports "copies differ", "single copy" and "copies not compared" separately, fails on each, and keeps the files.
+reports "copies differ", "single copy" and "copies not compared" separately, fails on each, and keeps the files. That wait would hide a
+replica that is dropped after a scenario's recovery, so the checker also reports each such event `replica_dropped` as "single copy".
 
 To see a real difference detected, RocksDB's `ldb` changed one byte of one row of a stopped leaf, and deleted a row of another
 partition, among 30,000 rows. The checker reported exactly those two partitions. The saved files of the first differed in 9
