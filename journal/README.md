@@ -109,6 +109,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The structure of the transaction engine](design/transaction-engine-structure.md)
 - [Typed log records and close records](design/typed-log-records.md)
 - [Reads of rows that are not in memory](design/uncached-reads.md)
+- [Attempts to reproduce the unexplained observations of release 0.4.0](design/unexplained-observations.md)
 - [Only copies of 0.2.0, whose disks cannot be verified](design/unverifiable-disks.md)
 - [Values, keys and expression evaluation](design/values-and-keys.md)
 - [Wake-ups and send coalescing](design/wake-ups.md)
@@ -134,6 +135,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An aggregator that is isolated with a pair ignores later locks and account changes (open)](bugs/open/isolated-minority-ignores-locks.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Some digits that MySQL keeps in DOUBLE(M,D) are rounded (open)](bugs/open/kept-digits-are-rounded.md)
+- [A large commit delays the readers of the log (open)](bugs/open/large-commit-delays-log-readers.md)
 - [Compactions and writes of large rows take uncounted memory (open)](bugs/open/large-rows-in-many-runs.md)
 - [A column of release 0.2.0 with colliding keys keeps its former weights (open)](bugs/open/legacy-column-keeps-its-weights.md)
 - [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
@@ -150,6 +152,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)
 - [A restore takes the first occurrence of an ambiguous time (open)](bugs/open/restore-takes-first-occurrence.md)
+- [A damaged block of a dropped partition ends a RocksDB leaf (open)](bugs/open/rocksdb-reads-dropped-partition.md)
 - [A damaged checkpoint keeps a RocksDB leaf with a half-full disk from starting (open)](bugs/open/salvage-lacks-space.md)
 - [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
 - [A generated value of NO_UNSIGNED_SUBTRACTION stops a replica (open)](bugs/open/signed-subtraction-stops-replica.md)
@@ -162,8 +165,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A standby refuses logins without TLS after only its source has rotated the secret (open)](bugs/open/standby-lacks-rotated-secret.md)
 - [A table lock needs most of its arbiters to continue or to end (open)](bugs/open/table-lock-needs-arbiters.md)
+- [Open table files keep their descriptors when the cluster grows (open)](bugs/open/tables-keep-descriptors.md)
 - [A takeover needs all witnesses and a master (open)](bugs/open/takeover-needs-all-witnesses.md)
 - [An unusable log archive stays set if its aggregator fails (open)](bugs/open/unusable-log-archive-stays-set.md)
+- [An operand that the result does not need can fail the statement (open)](bugs/open/unused-operand-causes-error.md)
 
 ## Fixed bugs: archive
 

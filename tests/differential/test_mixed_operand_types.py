@@ -4,7 +4,9 @@ import pytest
 
 from tests.differential.binary_protocol import Parameter
 from tests.differential.outcome import connect, execute
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
+INVALID_JSON_TYPE_ERROR = 3146
 SETUP = [
     "CREATE DATABASE mixed_operand_types",
     "USE mixed_operand_types",
@@ -58,8 +60,6 @@ def test_mixed_operand_types_get_the_answer_of_mysql(
         ("CASE price WHEN ? THEN 1 WHEN clock THEN 2 ELSE 3 END", ("STRING", "-2.5"), (b"1", b"3")),
         # MySQL contradicts the comparisons that define BETWEEN.
         ("(clock BETWEEN 100 AND 'Z') = (clock >= 100 AND clock <= 'Z')", None, (b"0", b"1")),
-        # Twinleaf reports an invalid operand even if the result does not need it.
-        ("MAKE_SET(2, JSON_TYPE(n), 'a')", None, (b"a", 3146)),
     ],
 )
 def test_documented_differences_have_both_answers(
@@ -67,3 +67,12 @@ def test_documented_differences_have_both_answers(
 ):
     ports = (mysql_port, cluster.mysql_ports[0])
     assert tuple(evaluate_expression(port, expression, parameter) for port in ports) == answers
+
+
+@known_bug("journal/bugs/open/unused-operand-causes-error.md")
+def test_operand_that_the_result_does_not_need_causes_no_error(mysql_port, cluster):
+    expression = "MAKE_SET(2, JSON_TYPE(n), 'a')"
+    assert evaluate_expression(mysql_port, expression, None) == b"a"
+    answer = evaluate_expression(cluster.mysql_ports[0], expression, None)
+    assert answer in (b"a", INVALID_JSON_TYPE_ERROR)
+    assert_known_bug_fixed(answer == b"a", f"{expression} gets error {answer}")

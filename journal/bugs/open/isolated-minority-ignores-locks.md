@@ -8,5 +8,5 @@ and the account statement name them in a warning.
 **Cause.** They get the same messages as after the death of all other nodes, when they must serve. So [no fix is
 possible](../../design/lock-expiry-quorum.md#what-is-impossible).
 
-**Tests.** `AMinorityThatWasIsolatedBeforeTheGrantWritesNoLockedTable` and `AnIsolatedMinorityRefusesADroppedAccount` of
-`LockTablesFaultTest` are expected to fail.
+**Tests.** `AMinorityThatWasIsolatedBeforeTheGrantWritesNoLockedTable`, `AMinorityThatRestartsBeforeItsIsolationWritesNoLockedTable` and
+`AnIsolatedMinorityRefusesADroppedAccount` of `LockTablesFaultTest` are expected to fail.

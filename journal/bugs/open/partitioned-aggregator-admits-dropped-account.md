@@ -7,4 +7,5 @@
 **Cause.** An administrator needs no confirmation, so that somebody can inspect the last surviving aggregator. Other logins share the
 result of a poll for 5 s.
 
-**Test.** `AccountTest.PartitionedAggregatorRefusesADroppedAdministrator` is expected to fail.
+**Tests.** `AccountTest.PartitionedAggregatorRefusesADroppedAdministrator` and
+`MasterLossTest.DroppedAccountCannotLogInJustAfterAPollOfTheVoters` are expected to fail.

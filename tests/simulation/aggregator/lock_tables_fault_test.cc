@@ -409,6 +409,23 @@ TEST_F(LockTablesFaultTest, AMinorityThatWasIsolatedBeforeTheGrantWritesNoLocked
 }
 
 // An expected failure: journal/bugs/open/isolated-minority-ignores-locks.md.
+TEST_F(LockTablesFaultTest, AMinorityThatRestartsBeforeItsIsolationWritesNoLockedTable) {
+  Start();
+  SimulatedNode& leaf = GetLeafOfFirstRow();
+  Execute("LOCK TABLES t READ");
+  for (SimulatedNode* node : {&GetWriterNode(), &leaf, cluster_->FindPartner(leaf)}) {
+    SeparateFromHolder(*node);
+    node->Kill();
+    cluster_->StartNode(*node);
+    cluster_->RunFor(5s);
+  }
+  IsolateWithPair(GetWriterNode(), leaf);
+  ASSERT_EQ(Query("SELECT 1"), "1");
+  const std::string answer = Connect(3)->Query(kUpdateFirstRow);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::StartsWith("ERROR")), "OK 1");
+}
+
+// An expected failure: journal/bugs/open/isolated-minority-ignores-locks.md.
 TEST_F(LockTablesFaultTest, AnIsolatedMinorityRefusesADroppedAccount) {
   Start();
   Execute("CREATE USER clerk IDENTIFIED BY 'password'");

@@ -64,6 +64,28 @@ TEST_F(MasterLossTest, DroppedAccountCannotLogInAfterAPowerLoss) {
   EXPECT_THAT(former.LogIn("former", "password"), ::testing::ContainsRegex("^ERROR (1045|1213)"));
 }
 
+// An expected failure: journal/bugs/open/partitioned-aggregator-admits-dropped-account.md.
+TEST_F(MasterLossTest, DroppedAccountCannotLogInJustAfterAPollOfTheVoters) {
+  StartSqlCluster({.aggregator_count = 5});
+  Execute("CREATE USER former IDENTIFIED BY 'password'");
+  const simulation::SimulatedNode& aggregator = cluster_->GetAggregator(1);
+  const auto log_in = [&] {
+    return TestClient(&cluster_->simulator(), cluster_->client_environment(),
+                      aggregator.GetMysqlAddress())
+        .LogIn("former", "password");
+  };
+  cluster_->fabric().SetBlocked(cluster_->GetMaster().name(), aggregator.name(), true);
+  cluster_->RunFor(5s);
+  ASSERT_EQ(log_in(), "OK");
+  for (const simulation::SimulatedNode& node : cluster_->nodes())
+    cluster_->fabric().SetBlocked(node.name(), aggregator.name(), true);
+  Execute("DROP USER former");
+  const std::string answer = log_in();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, testing::StartsWith("ERROR")), "\"OK\"");
+  cluster_->RunFor(6s);
+  EXPECT_THAT(log_in(), testing::StartsWith("ERROR 1213"));
+}
+
 // An expected failure: journal/bugs/open/service-without-master.md.
 TEST_F(MasterLossTest, UnknownTableIsReportedAfterAnUnpublishedProposal) {
   StartSqlCluster({.aggregator_count = 5});

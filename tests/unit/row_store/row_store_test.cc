@@ -20,6 +20,7 @@
 
 #include "base/errors.h"
 #include "io/linux/linux_runtime.h"
+#include "io/linux/table_descriptors.h"
 #include "storage/rocksdb/table_files.h"
 #include "storage/write_batch.h"
 #include "tests/unit/row_store/row_store_helpers.h"
@@ -447,6 +448,28 @@ TEST_F(RocksDbRowStoreTest, DamagedCheckpointIsSalvagedWithoutRoomForACopy) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status.ok()");
 }
 
+// An expected failure: journal/bugs/open/rocksdb-reads-dropped-partition.md.
+TEST_F(RocksDbRowStoreTest, CompactionIgnoresADamagedBlockOfADroppedPartition) {
+  Apply(1, MakeLargeRows("kept", 20));
+  Apply(2, MakeLargeRows("dropped", 200));
+  Apply(3, MakeLargeRows("kept", 20));
+  Checkpoint();
+  const std::filesystem::path path = std::ranges::max(
+      ListTableFiles(), {}, [](const auto& file) { return std::filesystem::file_size(file); });
+  DamageFile(path, std::filesystem::file_size(path) / 2);
+  ASSERT_EQ(store->DropPartition(2), OkStatus());
+  // Writes fail once a compaction has failed.
+  for (int round = 0; round < 6000 && std::filesystem::exists(path); ++round) {
+    for (const PartitionId partition : {1, 3})
+      store->Apply(partition, {1, ++last_lsn}, MakeLargeRows("kept", 20)).IgnoreError();
+    TryCheckpoint().IgnoreError();
+    if (!store->GetBackgroundError().ok()) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  const Status status = store->GetBackgroundError();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, OkStatus()), "checksum mismatch");
+}
+
 class LsmRowStoreTest : public RowStoreFixture {
  protected:
   StorageEngine GetEngine() const override { return StorageEngine::kLsm; }
@@ -515,6 +538,25 @@ TEST_P(RowStoreTest, ReadsMoreTableFilesThanTheProcessHasDescriptors) {
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     EXPECT_EQ(ReadRows(*store, partition), (Rows{{"a", "1"}}));
   }
+}
+
+// An expected failure: journal/bugs/open/tables-keep-descriptors.md.
+TEST_P(RowStoreTest, OpenTableFilesReleaseTheirDescriptorsForALargerReserve) {
+  constexpr PartitionId kPartitionCount = 10;
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    LoadPartition(partition, MakePut("a", "1"), {1, 1});
+  }
+  io::ReserveNonTableDescriptors(SIZE_MAX);
+  const absl::Cleanup end_reserve = [] { io::ReserveNonTableDescriptors(0); };
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    EXPECT_EQ(ReadRows(*store, partition), (Rows{{"a", "1"}}));
+  }
+  const auto descriptor_count = std::ranges::count_if(
+      std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& link) {
+        std::error_code error;
+        return std::filesystem::read_symlink(link, error).extension() == ".sst";
+      });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(descriptor_count, 0), "descriptor_count");
 }
 
 TEST_P(RowStoreTest, DeletedRangeFreesItsFilesWithoutALaterWrite) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -193,6 +194,27 @@ TEST_F(StagedTypedLogTest, PartsThatTwoPrimariesApplyAreOneChange) {
   RunFor(3s);
   EXPECT_EQ(ListRecords(1, RecordType::kCommitPrepared).size(), 1);
   EXPECT_EQ(CheckLogs(cluster), OkStatus());
+}
+
+// Small transactions are not staged.
+class LargeCommitTest : public TypedLogTest {
+ protected:
+  LargeCommitTest()
+      : TypedLogTest(
+            {.max_small_branch_size = 1000, .max_unstaged_size = 1000, .staged_part_size = 16}) {}
+};
+
+// An expected failure: journal/bugs/open/large-commit-delays-log-readers.md.
+TEST_F(LargeCommitTest, LaterCommitIsClosedWhileTheRowsOfALargeOneAreApplied) {
+  BeginTwoWrites(std::string(50'000, 'v'));
+  ASSERT_EQ(Describe(client.Commit()), "ok");
+  ASSERT_EQ(Describe(other_client.Run({Put(1, "c", "1")})), "");
+  RunFor(200ms);
+  ASSERT_TRUE(ListRecords(1, RecordType::kCommitPrepared).empty());
+  const Timestamp closed_timestamp = GetLastTimestamp(1, RecordType::kClose);
+  const Timestamp commit_timestamp = GetLastTimestamp(1, RecordType::kCommit);
+  ASSERT_NE(commit_timestamp, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(closed_timestamp, commit_timestamp), "closed_timestamp");
 }
 
 TEST_F(StagedTypedLogTest, RepeatedPartsKeepTheFirstBeforeImages) {
