@@ -1,15 +1,15 @@
 #include "catalog/materialized_view.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include "base/quoted_identifier.h"
 #include "catalog/catalog.pb.h"
 
 namespace twinleaf::catalog {
 
 std::string MaterializedView::FormatQuery(std::string_view table_name) const {
-  std::string text = fmt::format("select {} from `{}`", fmt::join(select_items, ","),
-                                 absl::StrReplaceAll(std::string(table_name), {{"`", "``"}}));
+  std::string text =
+      fmt::format("select {} from {}", fmt::join(select_items, ","), QuoteIdentifier(table_name));
   if (!filter.empty()) text += " where " + filter;
   if (!group_keys.empty()) text += fmt::format(" group by {}", fmt::join(group_keys, ","));
   return text;

@@ -459,12 +459,6 @@ class Formatter {
 
 }  // namespace
 
-std::string QuoteIdentifier(std::string_view name) {
-  std::string output = "`";
-  for (const char byte : name) output.append(byte == '`' ? 2 : 1, byte);
-  return output + "`";
-}
-
 std::string FormatExpression(const Expression& expression, const FormatOptions& options) {
   Formatter formatter(options);
   formatter.Write(expression);

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/quoted_identifier.h"
 #include "sql/ast_expression.h"
 #include "sql/ast_query.h"
 
@@ -12,7 +13,7 @@
 // dialect parses to an equivalent tree. Parameters are written as `?`, without their index.
 namespace twinleaf::sql {
 
-std::string QuoteIdentifier(std::string_view name);
+using twinleaf::QuoteIdentifier;
 
 struct FormatOptions {
   // If set, gives the name to write for each column, which is then written without qualifiers.

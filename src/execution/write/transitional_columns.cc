@@ -1,11 +1,11 @@
 #include "execution/write/transitional_columns.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/quoted_identifier.h"
 #include "expression/call_cost.h"
 #include "types/conversion.h"
 
@@ -156,8 +156,7 @@ const catalog::Column* FindConvertedColumn(const catalog::Table& table,
                                            const catalog::Column& column) {
   const auto found = std::ranges::find_if(table.columns, [&](const catalog::Column& other) {
     return other.generation_expression &&
-           *other.generation_expression ==
-               fmt::format("`{}`", absl::StrReplaceAll(column.name, {{"`", "``"}}));
+           *other.generation_expression == QuoteIdentifier(column.name);
   });
   return found == table.columns.end() ? nullptr : &*found;
 }
