@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 
 namespace twinleaf::transaction {
@@ -105,7 +106,11 @@ Status OpenTransaction::CheckPrimaries() const {
 // Only its coordinator can withdraw the votes of a transaction. If that were lost together with a
 // participant, the others would keep their locks until the pair returns.
 Status OpenTransaction::CheckCoordinatorLocation() const {
-  if (branch_links_.size() == 1) return OkStatus();
+  // A master of release 0.4.0 would repeat a refused batch on the leaf without end.
+  if (branch_links_.size() == 1 ||
+      router_->map()->state().cluster_version() < cluster_version::kSafetyFixes) {
+    return OkStatus();
+  }
   const topology::Node* node = router_->map()->FindNode(router_->GetNodeId());
   if (node == nullptr || node->role() != topology::Node::LEAF) return OkStatus();
   const auto is_in_own_pair = [node](const auto& branch) {

@@ -68,5 +68,22 @@ TEST_F(LostPairJobTest, ChildrenOfExpiringRowsStayReadable) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM visits"), "0");
 }
 
+// A master of release 0.4.0 does not run the batches that a leaf refuses.
+TEST_F(LostPairJobTest, LeavesCommitBatchesOfSeveralPairsBeforeFinalization) {
+  constexpr size_t kValueSize = 700;
+  constexpr size_t kRowCount = 1000;
+  StartSqlCluster({.cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute(fmt::format("CREATE TABLE t (id INT PRIMARY KEY, a VARBINARY({}))", kValueSize));
+  Execute(
+      fmt::format("INSERT INTO t WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r "
+                  "WHERE n < {}) SELECT n, RPAD(n, {}, 'x') FROM r",
+                  kRowCount, kValueSize));
+  const std::string master = cluster_->GetMaster().name();
+  const size_t initial_size = cluster_->fabric().GetTransmittedSize(master);
+  Execute("ALTER TABLE t ADD UNIQUE KEY (a)");
+  EXPECT_LT(cluster_->fabric().GetTransmittedSize(master) - initial_size,
+            kRowCount * kValueSize / 2);
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
