@@ -524,6 +524,12 @@ void ShardReplicator::EnableReflectedLsns() {
 bool ShardReplicator::IsCheckpointDue() const {
   constexpr size_t kMinLargeValueSize = size_t{64} << 10;
   constexpr uint64_t kLogBytesPerLargeValueByte = 3;
+  // AdmitCommit() refuses deletions while the unflushed writes need half of the free space.
+  if (context_.store->IsDiskReserveLow()) {
+    constexpr uint64_t kMinFlushSize = uint64_t{256} << 10;
+    const storage::FlushSpace space = context_.store->GetFlushSpace();
+    if (space.unflushed_size >= std::max(space.free_size / 4, kMinFlushSize)) return true;
+  }
   const uint64_t replay_size = log_writer_->GetReplaySize();
   uint64_t max_replay_size = context_.options.checkpoint_log_size;
   // The log must not outgrow the disk's reserve, nor must the rows that a restart writes again.

@@ -82,6 +82,11 @@ class PartitionLoader {
   virtual Status Publish() = 0;
 };
 
+struct FlushSpace {
+  uint64_t unflushed_size = 0;      // Of the writes that the next flushes will store.
+  uint64_t free_size = UINT64_MAX;  // One store's share of the free bytes, including the reserve.
+};
+
 // The committed state of the partitions of one leaf shard. Used on the shard's loop, and so are
 // its own cursors, which are invalid after the next Apply(). The write-ahead log makes writes
 // durable; this store does so only at checkpoints.
@@ -163,6 +168,8 @@ class RowStore : public RowReader {
   virtual bool IsDiskNearlyFull() const = 0;
   // Returns whether the log and the flushes have used half of that reserve.
   virtual bool IsDiskReserveLow() const = 0;
+  // Makes a system call.
+  virtual FlushSpace GetFlushSpace() const = 0;
   virtual const ClaimedDiskSize& GetClaimedDiskSize() const = 0;
 
   // Return the bytes of the store's files, and those by which they can grow on their disk.

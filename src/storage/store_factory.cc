@@ -39,7 +39,8 @@ Status RemoveRecursively(io::Disk& disk, const std::string& path) {
 
 }  // namespace
 
-StoreSizes::StoreSizes(size_t memory_limit, size_t shard_count, size_t write_buffer_count) {
+StoreSizes::StoreSizes(size_t memory_limit, size_t shard_count, size_t write_buffer_count)
+    : store_count(shard_count) {
   const size_t total_size = GetStoreMemorySize(memory_limit);
   // Indexes and filters take about a fiftieth of the files' size. Under a large limit they get
   // the share that the write buffers no longer need.

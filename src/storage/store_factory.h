@@ -18,6 +18,7 @@ struct StoreSizes {
   // A store has up to `write_buffer_count` write buffers at a time.
   StoreSizes(size_t memory_limit, size_t shard_count, size_t write_buffer_count);
 
+  size_t store_count;
   // Of each store.
   size_t write_buffer_size;
   size_t row_cache_size;

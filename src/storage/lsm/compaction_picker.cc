@@ -32,10 +32,60 @@ TableRun MakeRun(std::span<const TableSlice> slices) {
   return run;
 }
 
+// Returns the key at which the slices of `runs` from `bounds.begin` on exceed `max_size`, but at
+// most `bounds.end`.
+std::string FindSizeLimitKey(std::span<const TableRun> runs, KeyBounds bounds, uint64_t max_size) {
+  std::vector<const Table::Segment*> segments;
+  for (const TableRun& run : runs) {
+    for (const TableSlice& slice : run.FindSlices(bounds)) {
+      for (const Table::Segment& segment : slice.table->FindSegments(bounds.Intersect(slice.range)))
+        segments.push_back(&segment);
+    }
+  }
+  std::ranges::sort(segments, {}, &Table::Segment::last_key);
+  uint64_t size = 0;
+  for (const Table::Segment* segment : segments) {
+    size += segment->GetEndOffset() - segment->offset;
+    if (size >= max_size && segment->last_key < bounds.end)
+      return std::string(segment->last_key) + '\0';
+  }
+  return std::string(bounds.end);
+}
+
+// Shortens `inputs` to keys that overlap at most one slice of `output`, and to about `max_size`.
+// Those keys begin with the oldest input, so that newer runs cannot keep it from being finished.
+// Returns their range.
+KeyRange ShortenInputs(std::vector<TableRun>& inputs, const TableRun& output, uint64_t max_size) {
+  const TableSlice& first_slice = inputs.back().slices().front();
+  KeyBounds bounds = inputs.back().GetBounds();
+  // A slice can begin with a gap between two segments.
+  if (const auto segments = first_slice.table->FindSegments(first_slice.range); !segments.empty())
+    bounds.begin = std::max(bounds.begin, segments.front().first_key);
+  if (const std::span<const TableSlice> slices = output.FindSlices(bounds); !slices.empty())
+    bounds.end = slices.front().range.end;
+  KeyRange range{std::string(bounds.begin), FindSizeLimitKey(inputs, bounds, max_size)};
+  for (TableRun& input : inputs) {
+    TableRun part;
+    for (const TableSlice& slice : input.FindSlices(range)) {
+      TableSlice shortened(slice.table, KeyBounds(range).Intersect(slice.range));
+      if (shortened.size > 0) part.AddSlice(std::move(shortened));
+    }
+    input = std::move(part);
+  }
+  std::erase_if(inputs, std::mem_fn(&TableRun::empty));
+  return range;
+}
+
+uint64_t SumInputSizes(const Compaction& compaction) {
+  uint64_t size = 0;
+  for (const TableRun& input : compaction.inputs) size += SumSliceSizes(input.slices());
+  return size;
+}
+
 class Picker {
  public:
-  Picker(const LevelSet& levels, uint64_t min_level_size, bool prefers_freeing_space)
-      : levels_(levels), min_level_size_(min_level_size) {
+  Picker(const LevelSet& levels, uint64_t min_level_size, size_t space_failure_count)
+      : levels_(levels), min_level_size_(min_level_size), lacks_space_(space_failure_count > 0) {
     uint64_t total_size = 0;
     uint64_t row_count = 1;
     for (const TableRun& run : levels.runs) {
@@ -56,18 +106,18 @@ class Picker {
     AddLevel0Candidate();
     for (size_t level = 1; level <= kLastLevel; ++level) AddCandidates(level);
     std::ranges::stable_sort(candidates_, std::greater(), &Candidate::score);
-    if (prefers_freeing_space) {
+    if (lacks_space_ && !candidates_.empty()) {
       AddLevel0Rewrite();
-      std::ranges::stable_partition(candidates_, [this](const Candidate& candidate) {
-        return candidate.slice != nullptr && CanFreeSpace(*candidate.slice);
-      });
+      std::ranges::stable_sort(candidates_, {}, std::bind_front(&Picker::RankByFreedSpace, this));
+      std::ranges::rotate(candidates_,
+                          candidates_.begin() + (space_failure_count - 1) % candidates_.size());
     }
   }
 
   std::optional<Compaction> Pick(LevelMask busy_levels) const {
     for (const Candidate& candidate : candidates_) {
       const LevelMask levels = LevelMask().set(candidate.input_level).set(candidate.output_level);
-      if ((levels & busy_levels).none()) return Expand(candidate, levels);
+      if ((levels & busy_levels).none()) return ExpandWithinSpace(candidate, levels);
       busy_levels |= levels;  // Less urgent compactions must not starve this one.
     }
     return std::nullopt;
@@ -93,7 +143,22 @@ class Picker {
   }
 
   bool CanFreeSpace(const TableSlice& slice) const {
-    return HasDenseDeletions(slice) || HasDeadSpace(slice);
+    const uint64_t deleted_size = slice.table->statistics().deletion_count * mean_row_size_;
+    return HasDenseDeletions(slice) || HasDeadSpace(slice) ||
+           (lacks_space_ && deleted_size > slice.table->GetSize() / 4);
+  }
+
+  bool CanAnyFreeSpace(std::span<const TableRun> runs) const {
+    return std::ranges::any_of(runs, [this](const TableRun& run) {
+      return std::ranges::any_of(run.slices(), std::bind_front(&Picker::CanFreeSpace, this));
+    });
+  }
+
+  // The lowest rank is for the candidates that free space soonest.
+  int RankByFreedSpace(const Candidate& candidate) const {
+    if (candidate.slice != nullptr) return CanFreeSpace(*candidate.slice) ? 0 : 3;
+    if (candidate.rewritten_run != nullptr) return 1;
+    return CanAnyFreeSpace(levels_.GetLevel0()) ? 2 : 3;
   }
 
   void AddLevel0Candidate() {
@@ -148,7 +213,19 @@ class Picker {
         {score, level, level + 1, &*std::ranges::min_element(slices, {}, get_write_amplification)});
   }
 
-  Compaction Expand(const Candidate& candidate, LevelMask used_levels) const {
+  Compaction ExpandWithinSpace(const Candidate& candidate, LevelMask used_levels) const {
+    Compaction whole = Expand(candidate, used_levels, /*is_partial=*/false);
+    if (!lacks_space_ || !whole.frees_space || whole.is_move ||
+        candidate.input_level == candidate.output_level) {
+      return whole;
+    }
+    Compaction part = Expand(candidate, used_levels, /*is_partial=*/true);
+    part.frees_space = true;
+    part.omitted_size = SumInputSizes(whole) - std::min(SumInputSizes(whole), SumInputSizes(part));
+    return part;
+  }
+
+  Compaction Expand(const Candidate& candidate, LevelMask used_levels, bool is_partial) const {
     Compaction compaction{.used_levels = used_levels, .output_level = candidate.output_level};
     if (candidate.rewritten_run != nullptr) {
       compaction.inputs.push_back(*candidate.rewritten_run);
@@ -172,6 +249,11 @@ class Picker {
     }
     compaction.table_size =
         std::clamp(level_size / kTablesPerLevel, min_level_size_ / 2, kMaxTableSize);
+    KeyRange part_range;
+    if (is_partial) {
+      part_range = ShortenInputs(compaction.inputs, output, compaction.table_size / 2);
+      bounds = part_range;
+    }
 
     // Small neighbours are included, so that the number of files stays proportional to the data.
     const std::span<const TableSlice> slices = output.slices();
@@ -180,18 +262,16 @@ class Picker {
     size_t end = first + overlapping.size();
     if (first > 0 && slices[first - 1].size < compaction.table_size / 8) --first;
     if (end < slices.size() && slices[end].size < compaction.table_size / 8) ++end;
-    compaction.is_move =
-        first == end && candidate.slice != nullptr && !HasDenseDeletions(*candidate.slice);
+    compaction.is_move = !is_partial && first == end && candidate.slice != nullptr &&
+                         !HasDenseDeletions(*candidate.slice);
     if (first < end) compaction.inputs.push_back(MakeRun(slices.subspan(first, end - first)));
-    for (const TableRun& input : compaction.inputs) {
-      compaction.frees_space |= std::ranges::any_of(
-          input.slices(), [&](const TableSlice& slice) { return CanFreeSpace(slice); });
-    }
+    compaction.frees_space = CanAnyFreeSpace(compaction.inputs);
     return compaction;
   }
 
   const LevelSet& levels_;
   const uint64_t min_level_size_;
+  const bool lacks_space_;
   absl::flat_hash_map<const Table*, uint64_t> live_sizes_;
   uint64_t mean_row_size_ = 0;
   std::array<uint64_t, kLastLevel + 1> target_sizes_{};
@@ -216,9 +296,9 @@ size_t Compaction::FindOutputIndex(const LevelSet& level_set) const {
 
 std::optional<Compaction> PickCompaction(const std::shared_ptr<const LevelSet>& levels,
                                          uint64_t min_level_size, LevelMask busy_levels,
-                                         bool prefers_freeing_space) {
+                                         size_t space_failure_count) {
   std::optional<Compaction> compaction =
-      Picker(*levels, min_level_size, prefers_freeing_space).Pick(busy_levels);
+      Picker(*levels, min_level_size, space_failure_count).Pick(busy_levels);
   if (compaction) compaction->levels = levels;
   return compaction;
 }

@@ -29,15 +29,19 @@ struct Compaction {
   bool is_move = false;          // The only input can be the output.
   bool frees_space = false;      // An input has many deletions or much removed data.
   uint64_t table_size = 0;
+  uint64_t omitted_size = 0;  // Of the inputs that it leaves to later ones for lack of space.
 };
 
 // Returns the most urgent compaction that uses none of `busy_levels`, if one is needed. Each level
 // should have an eighth of the size of the next, and be empty if that is below `min_level_size`.
-// Tables with many deletions or with much removed data are compacted too. With
-// `prefers_freeing_space` they go first, so that a compaction that lacks space cannot starve them.
+// Tables with many deletions or with much removed data are compacted too.
+//
+// `space_failure_count` is the number of consecutive compactions that have lacked space. After one,
+// those tables go first, and are merged in parts, because a compaction frees its inputs only at its
+// end. Each further failure selects the next candidate, so that none starves the others.
 std::optional<Compaction> PickCompaction(const std::shared_ptr<const LevelSet>& levels,
                                          uint64_t min_level_size, LevelMask busy_levels,
-                                         bool prefers_freeing_space = false);
+                                         size_t space_failure_count = 0);
 
 }  // namespace twinleaf::storage
 

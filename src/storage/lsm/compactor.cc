@@ -88,11 +88,12 @@ void Compactor::RunThread() {
 }
 
 bool Compactor::RunCompaction() {
-  const Compaction* const compaction =
-      editor_.StartCompaction(/*prefers_freeing_space=*/lacked_space_.exchange(false));
+  const Compaction* const compaction = editor_.StartCompaction(space_failure_count_);
   if (compaction == nullptr) return false;
   RequestSearch();  // Another thread may find work in the other levels.
   const size_t level = compaction->output_level;
+  const bool frees_space = compaction->frees_space;
+  const uint64_t omitted_size = compaction->omitted_size;
   uint64_t merged_size = 0;
   if (!compaction->is_move) {
     for (const TableRun& input : compaction->inputs) merged_size += SumSliceSizes(input.slices());
@@ -100,18 +101,21 @@ bool Compactor::RunCompaction() {
   const Status status = editor_.EndCompaction(
       compaction, compaction->is_move ? compaction->inputs.front() : MergeInputs(*compaction));
   if (!Sleep({})) return false;
+  if (HasErrorCode(status, errors::kDiskFull)) {
+    ++space_failure_count_;
+  } else {
+    // Further runs of level 0 may have dead space, or the rest of the merge may not fit either.
+    const bool lacks_space =
+        level == 0 || (frees_space && omitted_size >= directory_.GetUnreservedSize().value_or(0));
+    space_failure_count_ = lacks_space ? 1 : 0;
+  }
   {
     const std::lock_guard lock(mutex_);
     if (!status.ok() && error_.ok())
       spdlog::error("a compaction has failed: {}", GetMessage(status));
     if (!status.ok()) failed_level_ = level;
     if (level == failed_level_) error_ = status;
-    if (HasErrorCode(status, errors::kDiskFull)) {
-      space_error_.RecordFailure(status, merged_size);
-      lacked_space_ = true;
-    }
-    // Further runs of level 0 may have dead space.
-    if (level == 0) lacked_space_ = true;
+    if (HasErrorCode(status, errors::kDiskFull)) space_error_.RecordFailure(status, merged_size);
     if (status.ok()) space_error_.RecordSuccess(merged_size);
   }
   return status.ok() || Sleep(kRetryDelay);

@@ -45,7 +45,7 @@ class Compactor {
   LevelEditor& editor_;
   TableDirectory& directory_;
   std::atomic<size_t> level0_run_count_ = 0;
-  std::atomic<bool> lacked_space_ = false;  // Since the previous choice of a compaction.
+  std::atomic<size_t> space_failure_count_ = 0;  // See PickCompaction().
 
   std::mutex mutex_;
   std::condition_variable stop_condition_;

@@ -93,14 +93,14 @@ StatusOr<bool> LevelEditor::IngestRun(const TableRun& run, const std::atomic<boo
   return true;
 }
 
-const Compaction* LevelEditor::StartCompaction(bool prefers_freeing_space) {
+const Compaction* LevelEditor::StartCompaction(size_t space_failure_count) {
   const std::lock_guard lock(mutex_);
   LevelMask busy_levels;
   for (const RunningCompaction& running : running_compactions_) {
     busy_levels |= running.compaction.used_levels;
   }
   std::optional<Compaction> compaction =
-      PickCompaction(levels_, min_level_size_, busy_levels, prefers_freeing_space);
+      PickCompaction(levels_, min_level_size_, busy_levels, space_failure_count);
   if (!compaction) return nullptr;
   running_compactions_.push_back({*std::move(compaction)});
   return &running_compactions_.back().compaction;

@@ -42,7 +42,7 @@ class LevelEditor {
 
   // Returns null if no compaction is needed, or none can run beside the present ones. The result is
   // valid until EndCompaction(), which must follow.
-  const Compaction* StartCompaction(bool prefers_freeing_space);
+  const Compaction* StartCompaction(size_t space_failure_count);
   // Installs `output`, unless it is an error, which is then returned.
   Status EndCompaction(const Compaction* compaction, StatusOr<TableRun> output);
 

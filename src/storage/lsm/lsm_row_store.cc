@@ -22,6 +22,7 @@ namespace {
 // share one flush.
 constexpr Duration kRangeDeletionFlushDelay = std::chrono::seconds(1);
 constexpr Duration kIngestionFlushDelayPerRun = std::chrono::milliseconds(3);
+constexpr Duration kLowReserveFlushDelay = std::chrono::seconds(2);
 
 // Reads the latest rows of a tree, as its writer.
 class LatestRowSource final : public RowSource {
@@ -44,13 +45,14 @@ class LatestRowSource final : public RowSource {
 class LsmRowStore final : public CheckpointingRowStore {
  public:
   LsmRowStore(std::unique_ptr<LsmTree> tree, const io::Environment& environment,
-              size_t cache_capacity)
+              const StoreSizes& sizes)
       : tree_(std::move(tree)),
+        store_count_(sizes.store_count),
         environment_(environment),
         reader_(
             std::make_unique<LatestRowSource>(tree_.get()),
             [this] { return std::make_unique<TreeReader>(tree_->CreateSnapshot()); },
-            /*write_mutations=*/[] { return OkStatus(); }, environment, cache_capacity),
+            /*write_mutations=*/[] { return OkStatus(); }, environment, sizes.row_cache_size),
         ingester_(tree_.get(), environment.loop),
         file_reader_(environment.loop),
         flush_timer_(environment.loop) {}
@@ -136,6 +138,12 @@ class LsmRowStore final : public CheckpointingRowStore {
           return SubtractHalfReserve(size, directory.reserved_size());
         });
   }
+  FlushSpace GetFlushSpace() const override {
+    const TableDirectory& directory = tree_->directory();
+    return {.unflushed_size = tree_->GetUnflushedSize(),
+            .free_size =
+                directory.disk().GetFreeSize(directory.path()).value_or(UINT64_MAX) / store_count_};
+  }
   const ClaimedDiskSize& GetClaimedDiskSize() const override {
     return tree_->directory().claimed_size();
   }
@@ -156,6 +164,8 @@ class LsmRowStore final : public CheckpointingRowStore {
         break;
       case Mutation::Kind::kDelete:
         tree_->DeleteRow(key_);
+        // No other writes fill the memtable then, and only flushed deletions free space.
+        if (!flush_timer_.is_pending() && IsDiskReserveLow()) ScheduleFlush(kLowReserveFlushDelay);
         break;
       case Mutation::Kind::kAppend:
       case Mutation::Kind::kMoveToRow:
@@ -214,6 +224,7 @@ class LsmRowStore final : public CheckpointingRowStore {
   }
 
   const std::unique_ptr<LsmTree> tree_;
+  const size_t store_count_;
   const io::Environment environment_;
   RowCache reader_;
   LoadIngester ingester_;
@@ -256,7 +267,7 @@ StatusOr<std::unique_ptr<RowStore>> LsmStoreFactory::OpenIntactStore(
                                   .reserved_disk_size = sizes_.reserved_disk_size,
                                   .claimed_disk_size = sizes_.claimed_disk_size});
   TL_RETURN_IF_ERROR(tree->Open());
-  auto store = std::make_unique<LsmRowStore>(std::move(tree), environment, sizes_.row_cache_size);
+  auto store = std::make_unique<LsmRowStore>(std::move(tree), environment, sizes_);
   TL_RETURN_IF_ERROR(store->RestoreStates());
   return store;
 }

@@ -76,7 +76,8 @@ class LsmTree {
   // See RowStore.
   bool IsWriteStalled() const { return GetBacklog() > 1; }
   bool IsWriteBacklogged() const { return GetBacklog() > 0.5; }
-  // The same without the runs of level 0.
+  uint64_t GetUnflushedSize() const { return sealed_size_ + layer_->memtable().GetSize(); }
+  // IsWriteBacklogged() without the runs of level 0.
   bool IsFlushBacklogged() const { return GetFlushBacklog() > 0.5; }
 
   // The rest is thread-safe.

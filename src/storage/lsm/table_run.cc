@@ -47,9 +47,13 @@ void TableRun::RemoveRange(KeyBounds bounds) {
 }
 
 void TableRun::RemoveSlice(const TableSlice& slice) {
-  std::erase_if(slices_, [&](const TableSlice& other) {
-    return other.table == slice.table && slice.range.Contains(other.range.begin);
-  });
+  std::vector<KeyRange> ranges;
+  for (const TableSlice& other : FindSlices(slice.range)) {
+    if (other.table != slice.table) continue;
+    ranges.push_back({std::max(other.range.begin, slice.range.begin),
+                      std::min(other.range.end, slice.range.end)});
+  }
+  for (const KeyRange& range : ranges) RemoveRange(range);
 }
 
 uint64_t SumSliceSizes(std::span<const TableSlice> slices) {

@@ -46,7 +46,7 @@ class TableRun {
   void AddSlice(TableSlice slice);
   // Removes the keys of `bounds`, by shortening, splitting and removing slices.
   void RemoveRange(KeyBounds bounds);
-  // Removes what is left of `slice`.
+  // Removes the keys of `slice` from the slices of its table.
   void RemoveSlice(const TableSlice& slice);
 
   // The run must not be empty.

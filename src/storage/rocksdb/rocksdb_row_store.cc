@@ -176,6 +176,14 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         });
   }
 
+  FlushSpace GetFlushSpace() const override {
+    FlushSpace space;
+    database_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &space.unflushed_size);
+    if (uint64_t size = 0; GetTableFileEnvironment()->GetFreeSpace(load_directory_, &size).ok())
+      space.free_size = size / sizes_.store_count;
+    return space;
+  }
+
   const ClaimedDiskSize& GetClaimedDiskSize() const override { return sizes_.claimed_disk_size; }
 
  private:

@@ -86,6 +86,21 @@ TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveOnlyDeletes) {
   Execute("INSERT INTO t VALUES (3, 3)");
 }
 
+TEST_F(FullDiskTest, DeletionsLeaveRoomForTheirFlush) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a INT, KEY (a))");
+  Execute("SET GLOBAL log_bin = ON");
+  Execute("INSERT INTO t VALUES (1, 1), (2, 2)");
+  UseHalfOfEachReserve();
+  for (simulation::SimulatedNode* leaf : cluster_->leaves())
+    leaf->disk().SetFreeReserveSize(1 << 20);
+  for (const char* sql : {"DELETE FROM t WHERE id = 1", "DELETE FROM t"})
+    EXPECT_THAT(Query(sql), testing::StartsWith("ERROR 1213: No space left on device"));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "2");
+  Execute("TRUNCATE t");
+  Execute("DROP TABLE t");
+}
+
 TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveLogsSchemaChanges) {
   StartSqlCluster({});
   Execute("SET GLOBAL log_bin = ON");

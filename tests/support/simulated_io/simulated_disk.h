@@ -75,6 +75,8 @@ class SimulatedDisk final : public io::Disk {
   const std::shared_ptr<std::atomic<uint64_t>>& claimed_size() const { return claimed_size_; }
   void SetReserveLow(bool is_low) { is_reserve_low_ = is_low; }
   bool is_reserve_low() const { return is_reserve_low_; }
+  void SetFreeReserveSize(uint64_t size) { free_reserve_size_ = size; }
+  uint64_t free_reserve_size() const { return free_reserve_size_; }
 
   // Simulated row stores finish no stage of a load while this is set.
   void SetIngestionBlocked(bool is_blocked) { is_ingestion_blocked_ = is_blocked; }
@@ -117,6 +119,7 @@ class SimulatedDisk final : public io::Disk {
   bool is_compaction_blocked_ = false;
   bool is_nearly_full_ = false;
   bool is_reserve_low_ = false;
+  uint64_t free_reserve_size_ = UINT64_MAX;
   uint64_t unreserved_size_ = UINT64_MAX;
   const std::shared_ptr<std::atomic<uint64_t>> claimed_size_ =
       std::make_shared<std::atomic<uint64_t>>(0);

@@ -185,6 +185,9 @@ class MemoryRowStore final : public CheckpointingRowStore {
   bool IsDiskReserveLow() const override {
     return FindDisk() != nullptr && FindDisk()->is_reserve_low();
   }
+  storage::FlushSpace GetFlushSpace() const override {
+    return {.free_size = FindDisk() != nullptr ? FindDisk()->free_reserve_size() : UINT64_MAX};
+  }
   uint64_t GetFreeDiskSize() const override {
     const uint64_t size = FindDisk() != nullptr ? FindDisk()->GetUnreservedSize() : UINT64_MAX;
     return size - std::min<uint64_t>(size, *GetClaimedDiskSize());

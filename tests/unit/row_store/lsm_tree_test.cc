@@ -1,6 +1,7 @@
 #include "storage/lsm/lsm_tree.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <latch>
@@ -28,11 +29,12 @@ class LsmTreeTest : public testing::TestWithParam<int> {
 
   Status Reopen() { return OpenTree(disk); }
 
-  Status OpenTree(io::TableDisk& tree_disk, uint64_t reserved_size = 0) {
+  Status OpenTree(io::TableDisk& tree_disk, uint64_t reserved_size = 0,
+                  size_t memtable_size = 8 << 10) {
     tree.reset();
     TL_RETURN_IF_ERROR(LsmTree::PrepareDirectory(tree_disk, directory));
     tree.emplace(directory, LsmTree::Options{.disk = &tree_disk,
-                                             .memtable_size = 8 << 10,
+                                             .memtable_size = memtable_size,
                                              .index_cache = std::make_shared<IndexCache>(
                                                  random() % 2 == 0 ? 4 << 10 : 4 << 20),
                                              .reserved_disk_size = reserved_size});
@@ -339,6 +341,53 @@ TEST_F(LsmTreeTest, DeletedRangeOfLevel0IsReclaimedWithoutRoomForAMerge) {
     tree->PutRow(key, row_value = "new");
   Flush();
   EXPECT_TRUE(loop.RunUntil([&] { return tree->stored_size() < original_size + 100'000; }));
+  EXPECT_EQ(ReadAllRows(tree->GetLatestReader()).value(), expected);
+}
+
+class FullLsmTreeTest : public LsmTreeTest {
+ protected:
+  // Leaves `free_percent` of the tables' size free, all within the reserve. Returns that size.
+  uint64_t FillDiskAndDeleteHalfOfTheRows(uint64_t free_percent) {
+    constexpr uint64_t kReservedSize = 16 << 20;
+    // Level 0 is then merged directly into the last level.
+    constexpr size_t kMemtableSize = 512 << 10;
+    EXPECT_EQ(OpenTree(disk, kReservedSize, kMemtableSize), OkStatus());
+    PutRows(40'000);
+    Flush();
+    EXPECT_TRUE(loop.RunUntil([&] { return tree->compactor().level0_run_count() == 0; }));
+    std::erase_if(expected, [&](const auto& row) {
+      const bool is_deleted = random() % 2 == 0;
+      if (is_deleted) tree->DeleteRow(row.first);
+      return is_deleted;
+    });
+    // No compaction may run between the flush and the limit.
+    tree->compactor().Stop();
+    Flush();
+    const uint64_t size = tree->stored_size();
+    tree.reset();
+    disk.SetFreeSize(size * free_percent / 100);
+    EXPECT_EQ(OpenTree(disk, kReservedSize, kMemtableSize), OkStatus());
+    return size;
+  }
+};
+
+TEST_F(FullLsmTreeTest, DeletedRowsAreReclaimedWithoutRoomForAWholeMerge) {
+  const uint64_t original_size = FillDiskAndDeleteHalfOfTheRows(/*free_percent=*/50);
+  EXPECT_TRUE(loop.RunUntil([&] { return tree->stored_size() < original_size * 2 / 3; }));
+  EXPECT_EQ(ReadAllRows(tree->GetLatestReader()).value(), expected);
+  ASSERT_EQ(Reopen(), OkStatus());
+  EXPECT_EQ(ReadAllRows(tree->GetLatestReader()).value(), expected);
+}
+
+// An expected failure: journal/bugs/open/deletions-lack-room-for-merge.md.
+TEST_F(FullLsmTreeTest, DeletedRowsAreReclaimedWithoutRoomForOneTable) {
+  const uint64_t original_size = FillDiskAndDeleteHalfOfTheRows(/*free_percent=*/1);
+  const auto is_reclaimed = [&] { return tree->stored_size() < original_size * 2 / 3; };
+  // A merge in parts follows the first failure after a second.
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  ASSERT_TRUE(
+      loop.RunUntil([&] { return is_reclaimed() || std::chrono::steady_clock::now() > deadline; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reclaimed()), "is_reclaimed");
   EXPECT_EQ(ReadAllRows(tree->GetLatestReader()).value(), expected);
 }
 

@@ -14,6 +14,32 @@ namespace {
 // of its own commits, the one with the larger sum has room for those of both.
 constexpr uint64_t kClaimFactor = 2;
 constexpr uint64_t kMaxUnclaimedSize = uint64_t{2} << 20;
+// The log's next segment can need this much.
+constexpr uint64_t kMinFreeReserveSize = uint64_t{4} << 20;
+
+bool IsJobRecordKey(std::string_view key) {
+  return access::IsStorageIdKey(key) || key.starts_with(topology::kChangeLogKeyPrefix);
+}
+
+bool DeletesRows(const BranchPointer& branch) {
+  return !branch->is_staged && branch->writes != nullptr &&
+         std::ranges::any_of(*branch->writes, [](const auto& write) {
+           return !write.second && !IsJobRecordKey(write.first);
+         });
+}
+
+// A deletion takes space until a compaction merges it with its row. That compaction can take half
+// of the free space, so the flushes must fit in the other half.
+Status AdmitDeletions(const ShardState& shard, std::span<const BranchPointer> branches) {
+  if (std::ranges::none_of(branches, DeletesRows)) return OkStatus();
+  storage::FlushSpace space = shard.store->GetFlushSpace();
+  for (const BranchPointer& branch : branches) space.unflushed_size += branch->size;
+  if (2 * space.unflushed_size + kMinFreeReserveSize <= space.free_size) return OkStatus();
+  return MakeError(errors::kRetryable,
+                   "No space left on device: the leaf of partition {} has no room for these "
+                   "deletions. Delete fewer rows, retry later, or use TRUNCATE or DROP",
+                   branches.front()->partition->id());
+}
 
 // Returns whether `branch` stores more than what a deletion, or the end of a job, has to record.
 bool AddsData(const BranchPointer& branch) {
@@ -27,7 +53,7 @@ bool AddsData(const BranchPointer& branch) {
       has_deletion = true;
     } else if (access::IsViewLogKey(key)) {
       has_view_log_entry = true;
-    } else if (!access::IsStorageIdKey(key) && !key.starts_with(topology::kChangeLogKeyPrefix)) {
+    } else if (!IsJobRecordKey(key)) {
       return true;
     }
   }
@@ -43,10 +69,8 @@ Status AdmitCommit(ShardState& shard, std::span<const BranchPointer> branches) {
     value_size += branch->is_staged ? 0 : branch->value_size;
   if (value_size <= std::min<uint64_t>(shard.options.max_unstaged_size, kMaxUnclaimedSize))
       [[likely]] {
-    if (value_size == 0 || !shard.store->IsDiskReserveLow() ||
-        std::ranges::none_of(branches, AddsData)) {
-      return OkStatus();
-    }
+    if (!shard.store->IsDiskReserveLow()) return OkStatus();
+    if (std::ranges::none_of(branches, AddsData)) return AdmitDeletions(shard, branches);
     // The master now lets a partner with space take over.
     return MakeError(errors::kRetryable,
                      "No space left on device: the leaf of partition {} accepts only deletions",

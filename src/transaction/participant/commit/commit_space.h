@@ -11,8 +11,8 @@
 namespace twinleaf::transaction {
 
 // For the undecided `branches` of one transaction. Those with large values claim their space until
-// they end. Small values can use half of the disk's reserve. Deletions can use all of it, and so
-// can the records of schema changes and of the outcomes of loads.
+// they end. Small values can use half of the disk's reserve. Deletions can use what the flushes do
+// not need, and the records of schema changes and of the outcomes of loads can use all of it.
 Status AdmitCommit(ShardState& shard, std::span<const BranchPointer> branches);
 
 // Sets the claim of `branch` to what `byte_count` bytes of rows need.
