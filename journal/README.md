@@ -129,6 +129,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Three kinds of deadlock do not occur in MySQL (open)](bugs/open/deadlocks-that-mysql-avoids.md)
 - [A definition beyond some limits of MySQL stops a replica (open)](bugs/open/definition-exceeds-limits-of-replica.md)
 - [A leaf that is degraded for lack of space keeps dropped tables (open)](bugs/open/degraded-leaf-keeps-dropped-table.md)
+- [Deletions free no space if no merge fits on the disk (open)](bugs/open/deletions-lack-room-for-merge.md)
 - [Row expiration resumes before a long interruption of a load has ended (open)](bugs/open/expiration-during-late-load.md)
 - [Row expiration pauses for longer than it must (open)](bugs/open/expiration-resumes-late.md)
 - [Nine fault scenarios failed on 240 nodes (partly open)](bugs/open/fault-scenarios-on-240-nodes.md)
@@ -631,6 +632,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A schema job filled the disks of a pair](bugs/fixed/schema/job-fills-disk.md)
 - [A job never ended while two leaves could not reach each other](bugs/fixed/schema/job-hangs-on-leaf-link.md)
 - [No job ended while the master could not reach one leaf](bugs/fixed/schema/job-hangs-on-master-link.md)
+- [Schema jobs hung while the master ran release 0.4.0](bugs/fixed/schema/job-hangs-with-old-master.md)
 - [Some retry loops of jobs had no end, and one ended too early](bugs/fixed/schema/job-retry-loops.md)
 - [A schema job could stop one master after another](bugs/fixed/schema/job-stops-each-master.md)
 - [A transaction got error 1235 while the columns of its table were reordered](bugs/fixed/schema/kept-default-after-reorder.md)
@@ -851,6 +853,8 @@ describes the code at the time of writing, so its names and figures can be out o
 
 - [A leaf without room for a compaction exited, was not demoted, or was never readmitted](bugs/fixed/storage/compaction-without-space.md)
 - [A leaf whose compaction met a damaged block stayed degraded](bugs/fixed/storage/damaged-leaf-never-rebuilt.md)
+- [DELETE freed no space on a nearly full pair](bugs/fixed/storage/deletions-free-no-space.md)
+- [DELETE on a nearly full pair stopped both leaves](bugs/fixed/storage/deletions-stop-full-pair.md)
 - [The disk reserve stopped leaves, and kept deleted rows](bugs/fixed/storage/disk-reserve-blocks-recovery.md)
 - [A dropped table kept its space on a half-full disk](bugs/fixed/storage/dropped-table-keeps-space.md)
 - [A failing disk gave a spilled transaction an error that is not retryable](bugs/fixed/storage/failed-disk-error-is-not-retryable.md)
