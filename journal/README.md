@@ -122,7 +122,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The archive's storage delays recoveries and key changes (open)](bugs/open/archive-delays-recovery-and-key-changes.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
-- [A channel computes virtual values with its own settings (open)](bugs/open/channel-computes-virtual-values-in-utc.md)
+- [A channel computes virtual values in UTC (open)](bugs/open/channel-computes-virtual-values-in-utc.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
 - [CHECKSUM TABLE differs from MySQL's for some indexes on expressions (open)](bugs/open/checksum-of-some-expression-indexes.md)
 - [A failure of the cluster clock's server delays writes and can refuse a snapshot (open)](bugs/open/clock-server-failure-disturbs-clients.md)
@@ -162,7 +162,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
 - [Some expressions in a definition ignore the collation of their table (open)](bugs/open/some-definitions-ignore-table-collation.md)
 - [Wrong generated values of release 0.4.0 stay in referenced columns and in columns that depend on their writer (open)](bugs/open/some-generated-values-stay-wrong.md)
-- [STORED columns differ after some changes for which MySQL copies a table (open)](bugs/open/some-table-copies-are-not-recognized.md)
+- [STORED columns differ if MySQL copies a table because of its history (open)](bugs/open/some-table-copies-are-not-recognized.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A standby refuses logins without TLS after only its source has rotated the secret (open)](bugs/open/standby-lacks-rotated-secret.md)
 - [A table lock needs most of its arbiters to continue or to end (open)](bugs/open/table-lock-needs-arbiters.md)
@@ -528,14 +528,17 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A channel dropped another foreign key than its source](bugs/fixed/replication/channel-drops-key-of-other-name.md)
 - [A channel dropped settings of the source's session](bugs/fixed/replication/channel-drops-session-settings.md)
 - [A channel dropped the rows of an XA transaction](bugs/fixed/replication/channel-drops-xa-transaction.md)
+- [A channel stopped at a row about which an expression warns](bugs/fixed/replication/channel-evaluates-expressions-strictly.md)
 - [A channel's transaction of millions of rows exceeded the memory limit](bugs/fixed/replication/channel-exceeds-memory-limit.md)
 - [A channel stored other values if a column's type differed](bugs/fixed/replication/channel-ignores-column-types.md)
+- [A channel missed another order of columns, and a MyISAM child](bugs/fixed/replication/channel-ignores-source-definitions.md)
 - [A lagging channel reported no lag](bugs/fixed/replication/channel-lag-stays-zero.md)
 - [A running channel lost its password in a rotation of the cluster's secret](bugs/fixed/replication/channel-loses-password-after-rotation.md)
 - [A channel misjudged which schema changes depend on the time zone](bugs/fixed/replication/channel-misjudges-time-zone-dependence.md)
 - [A channel stalled without the account that started it](bugs/fixed/replication/channel-of-dropped-account.md)
 - [A channel stored other values after it had omitted a change of an order](bugs/fixed/replication/channel-omits-change-of-order.md)
 - [A channel computed other values for STORED columns](bugs/fixed/replication/channel-recomputes-stored-columns.md)
+- [A channel stopped at a conversion from BIT to BLOB](bugs/fixed/replication/channel-refuses-conversion-of-bits.md)
 - [A channel stopped at text that the source converted without loss](bugs/fixed/replication/channel-refuses-lossless-text.md)
 - [A channel applied the cluster's own transactions again](bugs/fixed/replication/channel-repeats-own-transactions.md)
 - [After FORCE, a channel applied transactions a second time](bugs/fixed/replication/channel-repeats-rows-after-force.md)
@@ -552,6 +555,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECKSUM TABLE differed from MySQL's for equal rows](bugs/fixed/replication/checksum-differs-from-mysql.md)
 - [CHECKSUM TABLE differed for an index on IS_IPV4()](bugs/fixed/replication/checksum-of-functions-without-null.md)
 - [CHECKSUM TABLE differed from MySQL's for indexes on some integer functions](bugs/fixed/replication/checksum-of-integer-functions.md)
+- [STORED columns differed after combined changes for which MySQL copies a table](bugs/fixed/replication/combined-changes-copy-table.md)
 - [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
 - [One damaged block ended the binary log](bugs/fixed/replication/damaged-block-ends-binary-log.md)
 - [A solo leaf with a damaged block is never replaced](bugs/fixed/replication/damaged-solo-leaf-blocks-takeover.md)
@@ -574,6 +578,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [STORED columns differed after MySQL had copied a table](bugs/fixed/replication/rebuild-recomputes-stored-columns.md)
 - [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
 - [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
+- [A renamed column of a unique key crashed a MySQL replica](bugs/fixed/replication/renamed-column-crashes-replica.md)
 - [A MySQL replica computed generated columns in UTC](bugs/fixed/replication/replica-computes-generated-values-in-utc.md)
 - [A MySQL replica evaluated checks in UTC](bugs/fixed/replication/replica-evaluates-checks-in-utc.md)
 - [A replica resumed in a new binary log](bugs/fixed/replication/replica-resumes-in-new-log.md)

@@ -13,6 +13,7 @@
 #include "binlog/mysql_definition.h"
 #include "ddl/definitions/mysql_table_copy.h"
 #include "ddl/definitions/statements.h"
+#include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/zoned_checks.h"
 #include "ddl/names.h"
 #include "introspection/definition_text.h"
@@ -149,14 +150,24 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
 // Without a strict SQL mode, a replica copies the table to make a column NOT NULL, and so computes
 // the STORED columns again. A job that has kept the id of that column has found no NULL in it.
 bool NeedsStrictMode(const Table& old_table, const Table& table) {
+  // A job also rewrites a text for a new collation, which changes no value.
+  const auto find_kept_type = [&](const Column& column) -> const DataType* {
+    const std::optional<uint32_t> source = FindSourceColumn(old_table, table, column);
+    if (column.is_hidden || !source) return nullptr;
+    const Column& old_column = old_table.columns[*source];
+    const bool keeps_text = column.type.IsString() && !column.IsGenerated() &&
+                            ddl::IsChangedInPlace(old_column.type, column.type, false) &&
+                            old_table.change_settings &&
+                            !old_table.change_settings->adjusts_invalid_values;
+    return old_column.id == column.id || keeps_text ? &old_column.type : nullptr;
+  };
   const auto becomes_not_null = [&](const Column& column) {
-    const std::optional<uint32_t> position = old_table.FindColumnById(column.id);
-    return position && !column.is_hidden && !column.type.nullable &&
-           old_table.columns[*position].type.nullable;
+    const DataType* old_type = find_kept_type(column);
+    return old_type != nullptr && old_type->nullable && !column.type.nullable;
   };
   const auto is_converted = [&](const Column& column) {
-    const std::optional<uint32_t> source = FindSourceColumn(old_table, table, column);
-    return !column.is_hidden && source && old_table.columns[*source].id != column.id;
+    return !column.is_hidden && FindSourceColumn(old_table, table, column) &&
+           find_kept_type(column) == nullptr;
   };
   return std::ranges::any_of(table.columns, becomes_not_null) &&
          std::ranges::none_of(table.columns, is_converted) &&
@@ -211,8 +222,12 @@ class TableAlteration {
                   TimeZone time_zone, Syntax syntax)
       : old_(old_table), new_(new_table), time_zone_(time_zone), syntax_(syntax) {
     AddColumnClauses();
-    const auto old_elements = introspection::ListTableElements(RemoveDistribution(old_), syntax);
-    const auto new_elements = introspection::ListTableElements(RemoveDistribution(new_), syntax);
+    auto old_elements = introspection::ListTableElements(RemoveDistribution(old_), syntax);
+    auto new_elements = introspection::ListTableElements(RemoveDistribution(new_), syntax);
+    if (syntax == Syntax::kPortable && (new_.FindIndex(ddl::kPrimaryIndexName) == nullptr ||
+                                        !ddl::ListZonedStoredColumns(new_).empty())) {
+      AddClausesOfKeptIndexes(old_elements, new_elements);
+    }
     const auto is_unchanged = [&](const TableElement& element, const auto& others) {
       return (ignores_constraints && element.is_constraint) ||
              (std::ranges::count(others, element.definition, &TableElement::definition) != 0 &&
@@ -263,6 +278,45 @@ class TableAlteration {
              const std::optional<uint32_t> namesake = old_.FindColumn(column.name);
              return namesake && namesake != FindSourceColumn(old_, new_, column);
            });
+  }
+
+  // Removes the elements of an index that only gets another name, visibility or column names. DROP
+  // and ADD could make a replica copy the table, and so compute its STORED columns again. They also
+  // crash MySQL 8.4 if the index stands in for the primary key and another one could do so.
+  void AddClausesOfKeptIndexes(std::vector<TableElement>& old_elements,
+                               std::vector<TableElement>& new_elements) {
+    const auto find_element = [](auto& elements, const catalog::Index& index) {
+      return std::ranges::find(elements, "KEY " + QuoteIdentifier(index.name),
+                               &TableElement::reference);
+    };
+    // An index that is being built or dropped can have the name of a visible one.
+    const auto has_element = [](const catalog::Index& index) {
+      return !index.is_hidden && index.state == catalog::SchemaState::kPublic;
+    };
+    for (const catalog::Index& old_index : old_.indexes) {
+      const auto index = std::ranges::find(new_.indexes, old_index.id, &catalog::Index::id);
+      if (index == new_.indexes.end() || !has_element(old_index) || !has_element(*index) ||
+          old_index.is_unique != index->is_unique || old_index.comment != index->comment ||
+          !ddl::HaveSameParts(old_, old_index, new_, *index)) {
+        continue;
+      }
+      const bool is_renamed = old_index.name != index->name;
+      const bool changes_visibility = old_index.is_invisible != index->is_invisible;
+      const auto old_element = find_element(old_elements, old_index);
+      const auto element = find_element(new_elements, *index);
+      if (old_element == old_elements.end() || element == new_elements.end() ||
+          (is_renamed && (changes_visibility || old_.FindIndex(index->name) != nullptr))) {
+        continue;
+      }
+      const std::string name = QuoteIdentifier(index->name);
+      if (is_renamed) main.push_back(fmt::format("RENAME {} TO {}", old_element->reference, name));
+      if (changes_visibility) {
+        main.push_back(
+            fmt::format("ALTER INDEX {} {}", name, index->is_invisible ? "INVISIBLE" : "VISIBLE"));
+      }
+      old_elements.erase(old_element);
+      new_elements.erase(element);
+    }
   }
 
   void AddColumnClauses() {

@@ -92,6 +92,9 @@ struct TableOptions {
   std::optional<TtlOption> ttl;
   bool is_unsharded = false;
   std::optional<bool> has_dynamic_row_format;  // Set by any ROW_FORMAT.
+  // Clauses that concern only MySQL's files. FORCE, ENGINE and KEY_BLOCK_SIZE rebuild them.
+  bool has_storage_option = false;
+  bool requests_rebuild = false;
 };
 
 struct CreateDatabase {

@@ -17,6 +17,7 @@
 #include "binlog/assignment.h"
 #include "binlog/source/row_applier.h"
 #include "binlog/source/source_connection.h"
+#include "binlog/source/source_definitions.h"
 #include "binlog/stream.h"
 #include "ddl/context.h"
 #include "ddl/parallel.h"
@@ -39,6 +40,7 @@ constexpr size_t kMemoryFactor = 8;
 constexpr const char* kRowSettings =
     "SET sql_mode = 'STRICT_ALL_TABLES,NO_AUTO_VALUE_ON_ZERO', time_zone = 'SYSTEM', "
     "timestamp = 0, collation_connection = 'utf8mb4_0900_ai_ci'";
+constexpr const char* kNonStrictSettings = "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'";
 
 // Fails if the channel must stop, whatever its source sends.
 Status CheckCanRun(SqlThread& thread, const ReplicationChannel& channel) {
@@ -77,6 +79,12 @@ class ChannelApplier {
     TL_ASSIGN_OR_RETURN(GtidSet known_gtids, ReadAppliedGtids(session_));
     known_gtids.AddSet(GetImportedGtids(*thread_.GetMetadata()));
     TL_ASSIGN_OR_RETURN(binlog::SourceOptions options, MakeSourceOptions());
+    definitions_.emplace(options, known_gtids, [this, should_continue]() -> Status {
+      // The batch must not keep its locks while the source answers.
+      TL_RETURN_IF_ERROR(CommitBatch());
+      io::SleepFiber(kPollPeriod);
+      return should_continue() ? OkStatus() : MakeError(errors::kRetryable, "The run has ended");
+    });
     connection_.emplace(std::move(options), known_gtids);
     // A heartbeat that has waited in the queue may be followed by further events.
     bool follows_heartbeat = false;
@@ -138,20 +146,28 @@ class ChannelApplier {
   }
 
   binlog::RowApplier::Target MakeRowTarget() {
-    return {.execute = [this](const std::string& text) { return session_.Execute(text); },
-            .change_rows = std::bind_front(&InternalSession::ExecuteRowChange, &session_),
-            .count_warnings =
-                [this] {
-                  const WarningList& warnings = session_.session().evaluation().warnings;
-                  return warnings.count() - std::ranges::count(warnings.stored(),
-                                                               Warning::Level::kNote,
-                                                               &Warning::level);
-                },
-            .advance_sequence =
-                [this](const catalog::Table& table, uint32_t position, uint64_t value) {
-                  return thread_.server().sequences.AdvancePast(thread_.data_client(),
-                                                                {table, position}, value);
-                }};
+    return {
+        .execute = [this](const std::string& text) { return session_.Execute(text); },
+        .change_rows = std::bind_front(&InternalSession::ExecuteRowChange, &session_),
+        .query_text = std::bind_front(&InternalSession::QueryText, &session_),
+        .ignores_foreign_keys =
+            [this](const catalog::Table& child) { return definitions_->IgnoresForeignKeys(child); },
+        .is_in_transaction = [this] { return session_.session().transaction().IsOpen(); },
+        .set_strict_mode =
+            [this](bool is_strict) {
+              return session_.Execute(is_strict ? kRowSettings : kNonStrictSettings).status();
+            },
+        .count_warnings =
+            [this] {
+              const WarningList& warnings = session_.session().evaluation().warnings;
+              return warnings.count() -
+                     std::ranges::count(warnings.stored(), Warning::Level::kNote, &Warning::level);
+            },
+        .advance_sequence =
+            [this](const catalog::Table& table, uint32_t position, uint64_t value) {
+              return thread_.server().sequences.AdvancePast(thread_.data_client(),
+                                                            {table, position}, value);
+            }};
   }
 
   StatusOr<bool> HasRow(const catalog::Table& table, std::string_view condition) {
@@ -200,6 +216,12 @@ class ChannelApplier {
       transaction->statement.reset();
     }
     TL_RETURN_IF_ERROR(ReviewDeferredChanges());
+    const catalog::CatalogPointer catalog = thread_.GetMetadata()->catalog;
+    if (Status status = definitions_->CheckTransaction(*transaction, event, *catalog);
+        !status.ok()) {
+      AddGtid(*transaction);
+      return status;
+    }
     return AddTransaction(*transaction);
   }
 
@@ -275,7 +297,8 @@ class ChannelApplier {
     TL_ASSIGN_OR_RETURN(
         const std::string text,
         statement.TranslateSchemaChange(
-            {*catalog, has_time_zone, std::bind_front(&ChannelApplier::HasRow, this)}));
+            {*catalog, has_time_zone, std::bind_front(&ChannelApplier::HasRow, this),
+             thread_.GetClusterVersion() >= cluster_version::kSafetyFixes}));
     TL_RETURN_IF_ERROR(WriteLag(GetLag()));
     TL_RETURN_IF_ERROR(rows_.SetForeignKeyChecks(statement.checks_foreign_keys));
     TL_RETURN_IF_ERROR(session_.Execute(statement.FormatSettings()).status());
@@ -331,6 +354,7 @@ class ChannelApplier {
   size_t unbatched_count_;
   binlog::EventDecoder decoder_;
   std::optional<binlog::SourceConnection> connection_;
+  std::optional<binlog::SourceDefinitions> definitions_;
   binlog::RowApplier rows_{MakeRowTarget()};
   std::vector<DeferredChange> deferred_changes_;
   std::map<std::string, GtidSet> batch_gtids_;  // By UUID.

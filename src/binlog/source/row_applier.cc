@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "ddl/definitions/column_definition.h"
 #include "sql/formatter.h"
 
 namespace twinleaf::binlog {
@@ -84,18 +85,29 @@ std::string FormatRowCondition(const Table& table, const LiteralRow& row) {
 }
 
 // MySQL does not log the rows that a referential action changes.
-bool TriggersReferentialAction(const catalog::Catalog& catalog, const Table& table,
+bool TriggersReferentialAction(const catalog::ForeignKey& key, const Table& table,
                                const SourceRowChange& change) {
-  return std::ranges::any_of(catalog.GetReferencingKeys(table), [&](const auto& reference) {
-    const catalog::ForeignKey& key = *reference.foreign_key;
-    if (change.new_row.empty()) return key.on_delete >= catalog::ReferentialAction::kCascade;
-    return key.on_update >= catalog::ReferentialAction::kCascade &&
-           std::ranges::any_of(key.parent_columns, [&](const std::string& name) {
-             const uint32_t position = table.FindColumn(name).value_or(0);
-             return GetLiteral(table, change.old_row, position) !=
-                    GetLiteral(table, change.new_row, position);
-           });
-  });
+  if (change.new_row.empty()) return key.on_delete >= catalog::ReferentialAction::kCascade;
+  return key.on_update >= catalog::ReferentialAction::kCascade &&
+         std::ranges::any_of(key.parent_columns, [&](const std::string& name) {
+           const uint32_t position = table.FindColumn(name).value_or(0);
+           return GetLiteral(table, change.old_row, position) !=
+                  GetLiteral(table, change.new_row, position);
+         });
+}
+
+std::string FormatChildQuery(const catalog::ForeignKeyReference& reference, const Table& parent,
+                             const LiteralRow& parent_row) {
+  const auto& [child, key] = reference;
+  std::vector<std::string> conditions;
+  conditions.reserve(key->columns.size());
+  for (size_t i = 0; i < key->columns.size(); ++i) {
+    conditions.push_back(
+        QuoteIdentifier(child->columns[key->columns[i]].name) + " = " +
+        GetLiteral(parent, parent_row, parent.FindColumn(key->parent_columns[i]).value_or(0)));
+  }
+  return fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", QualifyName(*child),
+                     fmt::join(conditions, " AND "));
 }
 
 // Strict mode refuses the invalid value of an ENUM, which a source can have stored.
@@ -111,6 +123,40 @@ size_t CountInvalidEnums(const Table& table, const LiteralRow& row) {
 std::string_view FindIdLiteral(const Table& table, const LiteralRow& row) {
   const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
   return position && !row.empty() ? GetLiteral(table, row, *position) : std::string_view();
+}
+
+// Returns whether a channel evaluates expressions when it writes a row of `table`.
+bool EvaluatesExpressions(const Table& table) {
+  return !table.checks.empty() ||
+         std::ranges::any_of(table.columns, [](const catalog::Column& column) {
+           return column.IsVirtual() || column.IsIndexExpression();
+         });
+}
+
+// Returns whether the error `status` can be a warning without strict mode.
+bool IsDataError(const Status& status) {
+  const ErrorCode code = GetErrorCode(status);
+  const std::string_view state = code.GetSqlState();
+  return state.starts_with("22") || state.starts_with("01") ||
+         HasErrorCode(status, errors::kIncorrectColumnValue) ||
+         HasErrorCode(status, errors::kIncorrectFunctionValue);
+}
+
+// Fails unless strict mode accepts each value of `row` for its column.
+Status CheckValues(const Table& table, const LiteralRow& row) {
+  expression::EvaluationContext context;
+  context.strict = context.allow_zero_dates = context.allow_zero_date_parts = true;
+  size_t index = 0;
+  for (const catalog::Column& column : table.columns) {
+    if (column.is_hidden) continue;
+    const std::string& literal = row[index++];
+    if (literal.starts_with(kDocumentIntroducer) && column.type.id == TypeId::kJson) continue;
+    TL_ASSIGN_OR_RETURN(const auto constant, ddl::BindStoredExpression(literal, table));
+    Value value;
+    TL_RETURN_IF_ERROR(
+        constant->EvaluateForColumn({}, column.type, {column.name, 1}, context, &value));
+  }
+  return OkStatus();
 }
 
 Status MakeDuplicateRowError(const Table& table) {
@@ -154,8 +200,10 @@ Status RowApplier::AddEvent(const SourceRowsEvent& event, const catalog::Catalog
   TL_ASSIGN_OR_RETURN(const std::vector<SourceRowChange> changes, event.DecodeRows(*table));
   for (const SourceRowChange& change : changes) {
     if (change.old_row == change.new_row) continue;
-    const bool triggers_action = event.checks_foreign_keys && !change.old_row.empty() &&
-                                 TriggersReferentialAction(catalog, *table, change);
+    bool triggers_action = false;
+    if (event.checks_foreign_keys && !change.old_row.empty()) {
+      TL_ASSIGN_OR_RETURN(triggers_action, CheckReferentialActions(catalog, *table, change));
+    }
     // The column cannot store NULL, and an insertion would replace it by a generated value.
     if (FindIdLiteral(*table, change.new_row) == "NULL") {
       return MakeError(errors::kNullNotAllowed,
@@ -173,6 +221,35 @@ Status RowApplier::AddEvent(const SourceRowsEvent& event, const catalog::Catalog
     TL_RETURN_IF_ERROR(ApplyChange(*table, change));
   }
   return OkStatus();
+}
+
+StatusOr<bool> RowApplier::CheckReferentialActions(const catalog::Catalog& catalog,
+                                                   const Table& table,
+                                                   const SourceRowChange& change) {
+  bool has_action = false;
+  std::vector<catalog::ForeignKeyReference> ignored_keys;
+  for (const catalog::ForeignKeyReference& reference : catalog.GetReferencingKeys(table)) {
+    const auto& [child, key] = reference;
+    if (!TriggersReferentialAction(*key, table, change)) continue;
+    if (target_.ignores_foreign_keys(*child)) {
+      ignored_keys.push_back(reference);
+    } else {
+      has_action = true;
+    }
+  }
+  if (!has_action) return false;
+  for (const catalog::ForeignKeyReference& reference : ignored_keys) {
+    const auto& [child, key] = reference;
+    TL_RETURN_IF_ERROR(Flush());
+    TL_ASSIGN_OR_RETURN(const std::string row,
+                        target_.query_text(FormatChildQuery(reference, table, change.old_row)));
+    if (row.empty()) continue;
+    return MakeError(errors::kInvalidArgument,
+                     "Foreign key '{}' would change rows of '{}.{}', whose engine at the source "
+                     "ignores foreign keys. Drop the key until the cutover",
+                     key->name, child->database, child->name);
+  }
+  return true;
 }
 
 Status RowApplier::AddNetChange(const catalog::TablePointer& table, const SourceRowChange& change) {
@@ -193,6 +270,10 @@ Status RowApplier::AddNetChange(const catalog::TablePointer& table, const Source
   net_change.new_row =
       fmt::format("({})", fmt::join(OmitVirtualValues(*table, change.new_row), ","));
   pending_size_ += net_change.new_row->size();
+  if (EvaluatesExpressions(*table)) {
+    net_change.logged_row = change.new_row;
+    pending_size_ += net_change.new_row->size() + change.new_row.size() * sizeof(std::string);
+  }
   const std::string_view id_literal = FindIdLiteral(*table, change.new_row);
   uint64_t id = 0;
   std::from_chars(id_literal.begin(), id_literal.end(), id);
@@ -214,9 +295,12 @@ Status RowApplier::FlushTable(const TableChanges& changes) {
   const Table& table = *changes.table;
   std::vector<std::string_view> old_keys;
   std::vector<std::string_view> new_rows;
+  std::vector<const LiteralRow*> logged_rows;
   for (const auto& [key, change] : changes.changes_by_key) {
     if (change.had_row) old_keys.push_back(key);
-    if (change.new_row) new_rows.push_back(*change.new_row);
+    if (!change.new_row) continue;
+    new_rows.push_back(*change.new_row);
+    logged_rows.push_back(&change.logged_row);
   }
   TL_RETURN_IF_ERROR(ExecuteInParts(old_keys, [&](const std::string& list, size_t count) -> Status {
     TL_ASSIGN_OR_RETURN(
@@ -225,15 +309,31 @@ Status RowApplier::FlushTable(const TableChanges& changes) {
                                                QualifyName(table), FormatKey(table, {}), list)));
     return deleted_count == count ? OkStatus() : MakeMissingRowError(table);
   }));
-  TL_RETURN_IF_ERROR(ExecuteInParts(new_rows, [&](const std::string& list, size_t /*count*/) {
-    return target_
-        .change_rows(table, fmt::format("INSERT INTO {} VALUES {}", QualifyName(table), list))
+  size_t written_count = 0;
+  TL_RETURN_IF_ERROR(ExecuteInParts(new_rows, [&](const std::string& list, size_t count) {
+    written_count += count;
+    return WriteRows(table, fmt::format("INSERT INTO {} VALUES {}", QualifyName(table), list),
+                     std::span(logged_rows).first(written_count).last(count))
         .status();
   }));
   const std::optional<uint32_t> id_position = table.FindAutoIncrementColumn();
   return id_position && changes.highest_id != 0
              ? target_.advance_sequence(table, *id_position, changes.highest_id)
              : OkStatus();
+}
+
+StatusOr<uint64_t> RowApplier::WriteRows(const Table& table, const std::string& statement,
+                                         std::span<const LiteralRow* const> logged_rows) {
+  StatusOr<uint64_t> row_count = target_.change_rows(table, statement);
+  if (row_count.ok() || logged_rows.empty() || !EvaluatesExpressions(table) ||
+      !IsDataError(row_count.status()) || !target_.is_in_transaction()) {
+    return row_count;
+  }
+  for (const LiteralRow* row : logged_rows) TL_RETURN_IF_ERROR(CheckValues(table, *row));
+  TL_RETURN_IF_ERROR(target_.set_strict_mode(false));
+  row_count = target_.change_rows(table, statement);
+  TL_RETURN_IF_ERROR(target_.set_strict_mode(true));
+  return row_count;
 }
 
 Status RowApplier::ApplyChange(const Table& table, const SourceRowChange& change) {
@@ -265,9 +365,11 @@ Status RowApplier::ApplyChange(const Table& table, const SourceRowChange& change
                                ? "DELETE FROM " + QualifyName(table)
                                : fmt::format("UPDATE {}{} SET {}", modifier, QualifyName(table),
                                              fmt::join(assignments, ", "));
+  std::vector<const LiteralRow*> logged_rows;
+  if (!change.new_row.empty()) logged_rows.push_back(&change.new_row);
   TL_ASSIGN_OR_RETURN(
       const uint64_t row_count,
-      target_.change_rows(table, head + " WHERE " + FormatRowCondition(table, change.old_row)));
+      WriteRows(table, head + " WHERE " + FormatRowCondition(table, change.old_row), logged_rows));
   return row_count == 0 ? MakeMissingRowError(table) : check_warnings();
 }
 

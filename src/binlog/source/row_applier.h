@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "binlog/source/event_decoder.h"
@@ -24,6 +25,13 @@ class RowApplier {
     std::function<StatusOr<uint64_t>(const std::string&)> execute;
     // The statement can have literals with kDocumentIntroducer, and assigns STORED columns.
     std::function<StatusOr<uint64_t>(const catalog::Table&, std::string_view)> change_rows;
+    // Returns the value of a scalar query, which is empty without a row.
+    std::function<StatusOr<std::string>(std::string_view)> query_text;
+    // Returns whether the source runs no referential action on the table.
+    std::function<bool(const catalog::Table&)> ignores_foreign_keys;
+    std::function<bool()> is_in_transaction;
+    // The session starts in strict mode.
+    std::function<Status(bool is_strict)> set_strict_mode;
     // Of the last statement, without notes.
     std::function<uint64_t()> count_warnings;
     // Makes the AUTO_INCREMENT column at `position` generate values above `value`.
@@ -43,6 +51,7 @@ class RowApplier {
   struct NetChange {
     bool had_row = false;
     std::optional<std::string> new_row;  // An element of VALUES.
+    LiteralRow logged_row;               // Of `new_row`, if the table evaluates expressions.
   };
   struct TableChanges {
     catalog::TablePointer table;
@@ -50,8 +59,17 @@ class RowApplier {
     uint64_t highest_id = 0;  // Of the AUTO_INCREMENT column, also in rows that were deleted again.
   };
 
+  // Returns whether the source has run a referential action for `change`. Fails if the actions
+  // would then also change rows that the source has kept.
+  StatusOr<bool> CheckReferentialActions(const catalog::Catalog& catalog,
+                                         const catalog::Table& table,
+                                         const SourceRowChange& change);
   Status AddNetChange(const catalog::TablePointer& table, const SourceRowChange& change);
   Status FlushTable(const TableChanges& changes);
+  // Runs a `statement` that writes `logged_rows`. A writer without strict mode can have stored a
+  // row about which an expression of `table` warns. So only the logged values must pass that mode.
+  StatusOr<uint64_t> WriteRows(const catalog::Table& table, const std::string& statement,
+                               std::span<const LiteralRow* const> logged_rows);
   // Finds the row by its old values, so it keeps the order and runs the referential actions.
   Status ApplyChange(const catalog::Table& table, const SourceRowChange& change);
 

@@ -120,12 +120,12 @@ class EffectChecker {
       if (!target_.has_source_time_zone && HasZonedValues(column)) {
         TL_RETURN_IF_ERROR(RefuseIfRowExists("TRUE", MakeTimeZoneError()));
       }
-      // MySQL copies the bytes. Before cluster version 6, Twinleaf writes the digits.
-      if (column.old_column != nullptr && column.old_column->type.id == TypeId::kBit &&
+      if (!target_.copies_bytes_of_bits && column.old_column != nullptr &&
+          column.old_column->type.id == TypeId::kBit &&
           IsTextOrBlob(column.definition->type.kind)) {
         TL_RETURN_IF_ERROR(RefuseIfRowExists(
             sql::QuoteIdentifier(column.old_column->name) + " IS NOT NULL",
-            MakeUnsupportedError("replicating a conversion from BIT to TEXT or BLOB")));
+            MakeUnsupportedError("a conversion from BIT to TEXT or BLOB before FINALIZE UPGRADE")));
       }
       if (column.definition->is_auto_increment) TL_RETURN_IF_ERROR(CheckNumbering(column));
       if (IsDefaultEvaluated(column, expression::kVolatile | expression::kNeedsSession)) {

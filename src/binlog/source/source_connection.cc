@@ -7,10 +7,12 @@
 #include <mysql/plugin_auth.h>
 
 #include <algorithm>
+#include <chrono>
 #include <condition_variable>
 #include <cstdlib>
 #include <cstring>
 #include <functional>
+#include <future>
 #include <mutex>
 #include <span>
 #include <string_view>
@@ -116,22 +118,55 @@ Status Connect(const SourceOptions& options, MYSQL* client) {
   return mysql_query(client, kSessionSettings) == 0 ? OkStatus() : GetClientError(client);
 }
 
-StatusOr<std::vector<int>> QueryIntegers(MYSQL* client, const std::string& query) {
+StatusOr<SourceRows> QueryRows(MYSQL* client, const std::string& query) {
   if (mysql_query(client, query.c_str()) != 0) return GetClientError(client);
   const std::unique_ptr<MYSQL_RES, decltype(&mysql_free_result)> result(mysql_store_result(client),
                                                                         mysql_free_result);
-  MYSQL_ROW row = result == nullptr ? nullptr : mysql_fetch_row(result.get());
-  if (row == nullptr) return GetClientError(client);
+  if (result == nullptr) return GetClientError(client);
+  SourceRows rows;
+  while (MYSQL_ROW row = mysql_fetch_row(result.get())) {
+    std::vector<std::string>& values = rows.emplace_back();
+    for (const char* text : std::span(row, mysql_num_fields(result.get())))
+      values.emplace_back(text == nullptr ? "" : text);
+  }
+  return rows;
+}
+
+StatusOr<std::vector<int>> QueryIntegers(MYSQL* client, const std::string& query) {
+  TL_ASSIGN_OR_RETURN(const SourceRows rows, QueryRows(client, query));
+  if (rows.empty()) return GetClientError(client);
   std::vector<int> numbers;
-  for (const char* text : std::span(row, mysql_num_fields(result.get()))) {
-    if (text == nullptr || !absl::SimpleAtoi(text, &numbers.emplace_back())) {
+  for (const std::string& text : rows[0]) {
+    if (!absl::SimpleAtoi(text, &numbers.emplace_back())) {
       return MakeError(errors::kRetryable, "The source has not returned an integer");
     }
   }
   return numbers;
 }
 
+StatusOr<SourceRows> ConnectAndQuery(const SourceOptions& options, const std::string& query) {
+  const std::unique_ptr<MYSQL, decltype(&mysql_close)> client(mysql_init(nullptr), mysql_close);
+  TL_RETURN_IF_ERROR(Connect(options, client.get()));
+  if (mysql_query(client.get(), "SET NAMES utf8mb4, sql_mode = ''") != 0)
+    return GetClientError(client.get());
+  return QueryRows(client.get(), query);
+}
+
 }  // namespace
+
+StatusOr<SourceRows> QuerySource(const SourceOptions& options, const std::string& query,
+                                 absl::FunctionRef<bool()> wait) {
+  std::promise<StatusOr<SourceRows>> promise;
+  std::future<StatusOr<SourceRows>> rows = promise.get_future();
+  std::thread([options, query, promise = std::move(promise)]() mutable {
+    promise.set_value(ConnectAndQuery(options, query));
+    mysql_thread_end();
+  }).detach();
+  while (rows.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    if (!wait()) return MakeError(errors::kInterrupted, "The connection was closed");
+  }
+  return rows.get();
+}
 
 class SourceConnection::Receiver {
  public:

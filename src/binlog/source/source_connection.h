@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_BINLOG_SOURCE_SOURCE_CONNECTION_H_
 #define TWINLEAF_BINLOG_SOURCE_SOURCE_CONNECTION_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -22,6 +24,14 @@ struct SourceOptions {
   std::string certificate_authority;
   uint32_t server_id = 0;  // The source ends an earlier connection with the same id.
 };
+
+using SourceRows = std::vector<std::vector<std::string>>;
+
+// Runs `query` on a connection and a thread of its own. Its text and its values are UTF-8, and NULL
+// becomes an empty string. Calls `wait` until the result has arrived, and fails if that returns
+// false.
+StatusOr<SourceRows> QuerySource(const SourceOptions& options, const std::string& query,
+                                 absl::FunctionRef<bool()> wait);
 
 // Receives the binary log of a MySQL server. The client library blocks, so each connection has a
 // thread, which ends by itself soon after this object.

@@ -24,6 +24,8 @@ struct SchemaChangeTarget {
   // The change runs in the time zone of its session, and not only with the UTC offset of its time.
   bool has_source_time_zone = true;
   std::function<StatusOr<bool>(const catalog::Table&, std::string_view condition)> has_row;
+  // Since cluster version 6, a conversion from BIT to TEXT or BLOB copies the bytes, as in MySQL.
+  bool copies_bytes_of_bits = false;
 };
 
 // Another order of a table's columns, or of the members of an ENUM or SET. Row events show neither

@@ -653,8 +653,11 @@ class Alteration {
             std::ranges::any_of(table_.columns, changes_character_set)) ||
            (session.foreign_key_checks && !statement_.added.foreign_keys.empty()) ||
            std::ranges::any_of(statement_.added.checks, &sql::CheckDefinition::is_enforced) ||
-           ((statement_.converts_text || !statement_.actions.empty()) &&
-            NeedsTableCopy(old_, table_));
+           ((statement_.converts_text || !statement_.actions.empty() ||
+             !statement_.added.indexes.empty() || RequestsRebuild(statement_.options)) &&
+            // The binary log gives a replica the strict mode where that avoids a copy.
+            NeedsTableCopy(statement_, old_, table_,
+                           session.plan_settings.is_strict || session.shared_statement == nullptr));
   }
 
   // A key keeps its values. If they would change, the statement fails only if another server runs

@@ -1,6 +1,8 @@
 #include "ddl/definitions/mysql_table_copy.h"
 
 #include <algorithm>
+#include <functional>
+#include <initializer_list>
 #include <optional>
 
 #include "ddl/definitions/column_definition.h"
@@ -8,12 +10,15 @@
 #include "ddl/definitions/table_editor.h"
 #include "ddl/names.h"
 #include "expression/settings_dependence.h"
+#include "types/migrations/legacy_collations.h"
 
 namespace twinleaf::ddl {
 namespace {
 
 using catalog::Column;
+using catalog::Index;
 using catalog::Table;
+using Kind = sql::AlterAction::Kind;
 
 // Returns the bytes of the length of a VARCHAR, or of the value of an ENUM or SET.
 size_t GetFieldSize(const DataType& type) {
@@ -35,6 +40,223 @@ bool HasCompatibleEncoding(const DataType& old_type, const DataType& type) {
                             set == CharacterSet::kUtf8mb4);
 }
 
+// Returns the columns in MySQL's order, in which the indexed expressions are the last ones.
+std::vector<const Column*> ListMysqlColumns(const Table& table) {
+  std::vector<const Column*> columns;
+  for (const Column& column : table.columns) {
+    if (!column.is_hidden || column.IsIndexExpression()) columns.push_back(&column);
+  }
+  std::ranges::stable_partition(columns, std::logical_not(), &Column::is_hidden);
+  return columns;
+}
+
+bool IsVirtualInMysql(const Column& column) {
+  return column.IsVirtual() || column.IsIndexExpression();
+}
+
+bool HasFulltextIndex(const Table& table) {
+  return std::ranges::any_of(table.indexes, &Index::is_fulltext);
+}
+
+// Returns the index that holds the rows in InnoDB, or null if that is a hidden one.
+const Index* FindClusteredIndex(const Table& table) {
+  if (const Index* primary = table.FindIndex(kPrimaryIndexName)) return primary;
+  const auto is_eligible = [&](const catalog::IndexColumn& part) {
+    const Column& column = table.columns[part.position];
+    return part.prefix_length == 0 && !column.type.nullable && !IsVirtualInMysql(column);
+  };
+  const auto index = std::ranges::find_if(table.indexes, [&](const Index& candidate) {
+    return candidate.is_unique && !candidate.is_hidden &&
+           std::ranges::all_of(candidate.columns, is_eligible);
+  });
+  return index == table.indexes.end() ? nullptr : &*index;
+}
+
+// Returns the other version of `index`. A renamed index keeps its id, and a rebuilt one its name.
+const Index* FindSameIndex(const Index& index, const Table& table) {
+  const auto found = std::ranges::find(table.indexes, index.id, &Index::id);
+  return found != table.indexes.end() ? &*found : table.FindIndex(index.name);
+}
+
+// The combinations of changes that InnoDB cannot make itself, although it supports each type.
+class InnodbChange {
+ public:
+  InnodbChange(const sql::AlterTable& statement, const Table& old_table, const Table& table)
+      : statement_(statement), old_(old_table), new_(table) {
+    CompareColumns();
+    CompareIndexes(old_, new_);
+    CompareIndexes(new_, old_);
+  }
+
+  bool NeedsCopy() const {
+    if (RemovesClusteredIndex()) return true;
+    if (HasFulltextIndex(old_) && HasFulltextIndex(new_) && NeedsRebuild()) return true;
+    // It adds, drops and shifts VIRTUAL columns in two ways: instantly, together with other
+    // columns, or in place, together with non-unique indexes.
+    if (!adds_virtual_ && !drops_virtual_ && !shifts_virtual_) return false;
+    return has_other_change_ || HasTableOption() || HasKeyClause() ||
+           (!IsInstant() && !IsInPlace());
+  }
+
+ private:
+  void CompareColumns() {
+    const std::vector<const Column*> old_columns = ListMysqlColumns(old_);
+    const std::vector<const Column*> columns = ListMysqlColumns(new_);
+    for (const Column* column : old_columns) {
+      if (new_.FindColumnById(column->id)) continue;
+      (IsVirtualInMysql(*column) ? drops_virtual_ : drops_stored_) = true;
+    }
+    size_t last_virtual_index = 0;  // In `old_columns`.
+    for (size_t i = 0; i < columns.size(); ++i) {
+      const Column& column = *columns[i];
+      const size_t old_index =
+          std::ranges::find(old_columns, column.id, &Column::id) - old_columns.begin();
+      if (old_index == old_columns.size()) {
+        (IsVirtualInMysql(column) ? adds_virtual_ : adds_stored_) = true;
+        continue;
+      }
+      const Column& old_column = *old_columns[old_index];
+      if (!column.is_hidden) {
+        renames_column_ |= column.name != old_column.name;
+        changes_nullability_ |= old_column.type.nullable != column.type.nullable;
+        has_other_change_ |= changes_nullability_ || ChangesText(old_column.type, column.type);
+      }
+      if (!IsVirtualInMysql(column)) continue;
+      shifts_virtual_ |= old_index != i - CountFollowingAdditions(column);
+      reorders_virtual_ |= adds_virtual_ || old_index < last_virtual_index;
+      last_virtual_index = old_index;
+    }
+  }
+
+  // The expression of a renamed index precedes the columns that the statement appends.
+  size_t CountFollowingAdditions(const Column& column) const {
+    const auto is_renamed_reader = [&](const Index& index) {
+      const Index* old_index = FindSameIndex(index, old_);
+      return old_index != nullptr && old_index->name != index.name &&
+             std::ranges::any_of(index.columns, [&](const catalog::IndexColumn& part) {
+               return new_.columns[part.position].id == column.id;
+             });
+    };
+    if (!column.is_hidden || std::ranges::none_of(new_.indexes, is_renamed_reader)) return 0;
+    return std::ranges::count_if(statement_.actions, [](const sql::AlterAction& action) {
+      return action.kind == Kind::kAddColumn && !action.is_first && action.after.empty();
+    });
+  }
+
+  // The types are compatible in the sense of IsChangedInPlace().
+  static bool ChangesText(const DataType& old_type, const DataType& type) {
+    return type.IsString() &&
+           (GetCurrentVersion(old_type.collation) != GetCurrentVersion(type.collation) ||
+            (type.id == TypeId::kVarchar && old_type.length != type.length));
+  }
+
+  // Only an added index can replace a dropped clustered one.
+  bool RemovesClusteredIndex() const {
+    const Index* old_index = FindClusteredIndex(old_);
+    const Index* index = FindClusteredIndex(new_);
+    return old_index != nullptr &&
+           (index == nullptr ||
+            (FindSameIndex(*old_index, new_) == nullptr && FindSameIndex(*index, old_) != nullptr));
+  }
+
+  bool NeedsRebuild() const {
+    const Index* old_index = FindClusteredIndex(old_);
+    const Index* index = FindClusteredIndex(new_);
+    // Any table option rebuilds the table if another change comes with it.
+    const bool has_second_change =
+        changes_index_ || renames_column_ || has_other_change_ || HasKeyClause();
+    return RequestsRebuild(statement_.options) || (HasTableOption() && has_second_change) ||
+           changes_nullability_ || ChangesStoredColumns() ||
+           (index != nullptr &&
+            (old_index == nullptr || !HaveSameParts(old_, *old_index, new_, *index) ||
+             (old_index->name == kPrimaryIndexName) != (index->name == kPrimaryIndexName)));
+  }
+
+  // Notes the indexes of `table` that `other_table` lacks or defines differently.
+  void CompareIndexes(const Table& table, const Table& other_table) {
+    for (const Index& index : table.indexes) {
+      if (index.is_hidden) continue;
+      const Index* other = other_table.FindIndex(index.name);
+      if (other != nullptr && other->is_unique == index.is_unique &&
+          other->is_fulltext == index.is_fulltext && other->comment == index.comment &&
+          HaveSameParts(table, index, other_table, *other)) {
+        continue;
+      }
+      changes_index_ = true;
+      has_other_change_ |= index.is_unique;
+      indexes_new_virtual_ |= std::ranges::any_of(index.columns, [&](const auto& part) {
+        const Column& column = table.columns[part.position];
+        return IsVirtualInMysql(column) && !old_.FindColumnById(column.id);
+      });
+    }
+  }
+
+  bool HasAction(std::initializer_list<Kind> kinds) const {
+    return std::ranges::find_first_of(statement_.actions, kinds, {}, &sql::AlterAction::kind) !=
+           statement_.actions.end();
+  }
+
+  bool HasTableOption() const {
+    const sql::TableOptions& options = statement_.options;
+    return options.has_storage_option || RequestsRebuild(options) || options.comment ||
+           options.auto_increment || !options.text.character_set.empty() ||
+           !options.text.collation.empty();
+  }
+
+  // Returns whether a foreign key, or the name or visibility of an index, changes.
+  bool HasKeyClause() const {
+    return !statement_.added.foreign_keys.empty() ||
+           old_.foreign_keys.size() != new_.foreign_keys.size() ||
+           HasAction({Kind::kRenameIndex, Kind::kShowIndex, Kind::kHideIndex});
+  }
+
+  bool IsInstant() const {
+    if (changes_index_) return false;
+    if (!adds_stored_ && !drops_stored_) {
+      return !shifts_virtual_ && !renames_column_ && !reorders_virtual_ && !ChangesStoredColumns();
+    }
+    if (HasFulltextIndex(old_)) return false;
+    return (adds_stored_ && !drops_virtual_) || (drops_stored_ && !reorders_virtual_);
+  }
+
+  // Returns whether one is added, dropped or moved.
+  bool ChangesStoredColumns() const {
+    const auto list_ids = [](const Table& table) {
+      std::vector<catalog::ColumnId> ids;
+      for (const Column& column : table.columns) {
+        if (!column.is_hidden && !column.IsVirtual()) ids.push_back(column.id);
+      }
+      return ids;
+    };
+    return list_ids(old_) != list_ids(new_);
+  }
+
+  bool IsInPlace() const {
+    return !adds_stored_ && !drops_stored_ && !reorders_virtual_ &&
+           !(drops_virtual_ && indexes_new_virtual_) && !statement_.new_name &&
+           (HasFulltextIndex(old_) || !HasFulltextIndex(new_)) && statement_.added.checks.empty() &&
+           old_.checks.size() == new_.checks.size() &&
+           !HasAction({Kind::kChangeColumn, Kind::kRenameColumn, Kind::kSetDefault});
+  }
+
+  const sql::AlterTable& statement_;
+  const Table& old_;
+  const Table& new_;
+  bool adds_stored_ = false;  // An ordinary or a STORED column.
+  bool drops_stored_ = false;
+  bool adds_virtual_ = false;
+  bool drops_virtual_ = false;
+  bool shifts_virtual_ = false;    // A VIRTUAL column gets another position among all columns.
+  bool reorders_virtual_ = false;  // A kept one follows an added one, or one that it preceded.
+  bool renames_column_ = false;
+  bool changes_nullability_ = false;
+  bool changes_index_ = false;
+  bool indexes_new_virtual_ = false;
+  bool has_other_change_ = false;  // It excludes both ways to change VIRTUAL columns.
+};
+
+}  // namespace
+
 bool IsChangedInPlace(const DataType& old_type, const DataType& type, bool is_indexed) {
   if (old_type.id != type.id || old_type.is_unsigned != type.is_unsigned) return false;
   if (type.id <= TypeId::kBigInt || type.IsFloatingPoint()) return true;
@@ -48,7 +270,15 @@ bool IsChangedInPlace(const DataType& old_type, const DataType& type, bool is_in
   return std::ranges::mismatch(*old_type.members, *type.members).in1 == old_type.members->end();
 }
 
-}  // namespace
+bool HaveSameParts(const Table& table, const Index& index, const Table& other_table,
+                   const Index& other_index) {
+  return std::ranges::equal(
+      index.columns, other_index.columns, [&](const auto& part, const auto& other_part) {
+        return table.columns[part.position].id == other_table.columns[other_part.position].id &&
+               part.prefix_length == other_part.prefix_length &&
+               part.is_descending == other_part.is_descending;
+      });
+}
 
 bool DependsOnTimeZone(const Column& column, const expression::Expression& value) {
   // The assignment to the column is a conversion too.
@@ -75,34 +305,28 @@ std::vector<uint32_t> ListZonedStoredColumns(const Table& table) {
   return positions;
 }
 
-bool NeedsTableCopy(const Table& old_table, const Table& table) {
-  if (old_table.FindIndex(kPrimaryIndexName) != nullptr &&
-      table.FindIndex(kPrimaryIndexName) == nullptr) {
-    return true;
-  }
+bool NeedsTableCopy(const sql::AlterTable& statement, const Table& old_table, const Table& table,
+                    bool is_strict) {
   const DependencyGraph graph(table);
-  bool adds_index_expression = false;
-  bool adds_plain_column = false;
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     const std::optional<uint32_t> old_position = old_table.FindColumnById(column.id);
-    adds_index_expression |= !old_position && column.IsIndexExpression();
     if (column.is_hidden) continue;
     if (!old_position) {
-      adds_plain_column |= !column.IsGenerated();
       if (column.HasExpressionDefault() && !column.IsVirtual()) return true;
       continue;
     }
     const Column& old_column = old_table.columns[*old_position];
     if (!IsChangedInPlace(old_column.type, column.type,
                           graph.HasDependent(position, TableElement::Kind::kIndex)) ||
+        (!is_strict && old_column.type.nullable && !column.type.nullable) ||
         (old_column.sequence_id == 0 && column.sequence_id != 0) ||
         old_column.generated_kind != column.generated_kind ||
         (column.IsGenerated() && old_column.default_expression != column.default_expression)) {
       return true;
     }
   }
-  return adds_index_expression && adds_plain_column;
+  return InnodbChange(statement, old_table, table).NeedsCopy();
 }
 
 }  // namespace twinleaf::ddl

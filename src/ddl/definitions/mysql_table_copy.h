@@ -7,6 +7,7 @@
 
 #include "catalog/table.h"
 #include "expression/expression.h"
+#include "sql/ast_ddl.h"
 
 // If an ALTER TABLE of MySQL 8.4 copies the rows, it computes all STORED columns again, in the time
 // zone of its session. Twinleaf does the same, so that a source and its replica keep equal rows.
@@ -29,9 +30,22 @@ inline bool HaveSameFloatingPointFormat(const DataType& left, const DataType& ri
   return left.IsFloatingPoint() && left.id == right.id && left.is_unsigned == right.is_unsigned;
 }
 
-// Returns whether the columns, the primary key or the indexes of `table` make MySQL copy the rows
-// of `old_table`. A changed column has the same id in both.
-bool NeedsTableCopy(const catalog::Table& old_table, const catalog::Table& table);
+// Returns whether MySQL can give a column of `old_type` the `type` without converting its values.
+bool IsChangedInPlace(const DataType& old_type, const DataType& type, bool is_indexed);
+
+// Compares the parts of indexes in two versions of a table, by the ids of their columns.
+bool HaveSameParts(const catalog::Table& table, const catalog::Index& index,
+                   const catalog::Table& other_table, const catalog::Index& other_index);
+
+inline bool RequestsRebuild(const sql::TableOptions& options) {
+  return options.requests_rebuild || options.has_dynamic_row_format.has_value();
+}
+
+// Returns whether the columns, the indexes or the combination of the clauses of `statement` make
+// MySQL copy the rows of `old_table` to get `table`. A changed column has the same id in both.
+// `is_strict` is true for a strict SQL mode.
+bool NeedsTableCopy(const sql::AlterTable& statement, const catalog::Table& old_table,
+                    const catalog::Table& table, bool is_strict);
 
 }  // namespace twinleaf::ddl
 

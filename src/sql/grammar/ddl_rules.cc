@@ -228,6 +228,7 @@ TtlOption ReadTtlOption(TokenStream& tokens) {
 
 bool AcceptTableOption(TokenStream& tokens, TableOptions& options) {
   tokens.RefuseAny({"TABLESPACE", "ENCRYPTION", "DATA DIRECTORY"});
+  const bool is_block_size = tokens.Is("KEY_BLOCK_SIZE");
   if (tokens.AcceptAny({"AUTO_INCREMENT =", "AUTO_INCREMENT"})) {
     options.auto_increment = tokens.ReadInteger();
   } else if (tokens.AcceptAny({"COMMENT =", "COMMENT"})) {
@@ -242,12 +243,15 @@ bool AcceptTableOption(TokenStream& tokens, TableOptions& options) {
     if (engine != "innodb" && engine != "myisam" && engine != "memory" && engine != "rocksdb") {
       tokens.FailUnsupported("the storage engine " + engine);
     }
+    options.requests_rebuild = true;
   } else if (tokens.AcceptAny({"ROW_FORMAT =", "ROW_FORMAT"})) {
     options.has_dynamic_row_format = tokens.Is("DYNAMIC");
     tokens.Advance();
   } else if (tokens.AcceptAny({"KEY_BLOCK_SIZE", "STATS_PERSISTENT", "MAX_ROWS", "MIN_ROWS",
                                "STATS_AUTO_RECALC", "STATS_SAMPLE_PAGES", "PACK_KEYS",
                                "AVG_ROW_LENGTH", "CHECKSUM", "DELAY_KEY_WRITE", "COMPRESSION"})) {
+    options.has_storage_option = true;
+    options.requests_rebuild |= is_block_size;
     tokens.Accept("=");
     tokens.Advance();
   } else {
@@ -504,8 +508,11 @@ void ReadAlterClause(TokenStream& tokens, AlterTable& alter) {
     alter.options.ttl.emplace();
   } else if (tokens.Accept("RENAME")) {
     ReadRenameAction(tokens, alter);
-  } else if (!tokens.AcceptAny({"DISABLE KEYS", "ENABLE KEYS", "FORCE"}) &&
-             !AcceptAlterOption(tokens, alter)) {
+  } else if (tokens.Accept("FORCE")) {
+    alter.options.requests_rebuild = true;
+  } else if (tokens.AcceptAny({"DISABLE KEYS", "ENABLE KEYS"})) {
+    alter.options.has_storage_option = true;
+  } else if (!AcceptAlterOption(tokens, alter)) {
     alter.converts_text |= tokens.Accept("CONVERT TO");
     if (!AcceptTableOption(tokens, alter.options)) tokens.FailSyntax();
     while (AcceptTableOption(tokens, alter.options)) {

@@ -1,6 +1,11 @@
 import pytest
 
-from tests.cluster.binary_log.replica import follow_server, get_position, run_gtid_server
+from tests.cluster.binary_log.replica import (
+    follow_cluster,
+    follow_server,
+    get_position,
+    run_gtid_server,
+)
 from tests.cluster.harness import query
 from tests.conftest import FIRST_PORT, run_cluster
 from tests.differential.reference import MYSQLD
@@ -34,3 +39,16 @@ def source(mysql, connection, database):
     yield mysql
     query(connection, "STOP REPLICA")
     query(connection, "RESET REPLICA ALL")
+
+
+@pytest.fixture
+def replica(cluster, connection, database, mysql):
+    """A MySQL server with an empty `database` that follows the cluster for one test."""
+    query(mysql, f"CREATE DATABASE {database}")
+    mysql.select_db(database)
+    missing_gtids = "CONCAT('+', GTID_SUBTRACT(%s, @@gtid_executed))"
+    query(mysql, f"SET GLOBAL gtid_purged = {missing_gtids}", get_position(connection)[2])
+    follow_cluster(mysql, cluster, 0)
+    yield mysql
+    query(mysql, "STOP REPLICA")
+    query(mysql, "RESET REPLICA ALL")

@@ -96,10 +96,16 @@ def test_schema_change_that_its_settings_do_not_affect_is_applied(source, connec
     assert_equal_rows(source, connection, database)
 
 
-def test_conversion_of_bits_to_a_blob_stops_the_channel(source, connection):
-    run_statements(source, "CREATE TABLE t (flags BIT(8))", "INSERT INTO t VALUES (49)")
-    query(source, "ALTER TABLE t MODIFY flags BLOB")
-    assert "from BIT" in wait_for_channel_error(connection, source)
+@pytest.mark.parametrize("new_type", ["BLOB", "TEXT", "TINYTEXT CHARSET latin1"])
+def test_conversion_of_bits_to_a_blob_is_applied(source, connection, database, new_type):
+    run_statements(
+        source,
+        "CREATE TABLE t (a BIT(8), b BIT(9), c BIT(64))",
+        "INSERT INTO t VALUES (49, 305, 0x4142), (0, 1, 0), (NULL, NULL, NULL)",
+        f"ALTER TABLE t MODIFY a {new_type}, MODIFY b {new_type}, MODIFY c {new_type}",
+    )
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
 
 
 def test_system_time_zone_without_a_fixed_offset_stops_a_conversion(start_cluster, monkeypatch):
@@ -169,6 +175,47 @@ def test_row_that_meets_a_constraint_in_its_time_zone_is_applied(
     error = wait_for_channel_error(connection, source)
     assert_known_bug_fixed(not error, error)
     assert_equal_rows(source, connection, database)
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+@pytest.mark.parametrize(
+    "element",
+    [
+        "number INT AS (code + 0)",
+        "number TINYINT AS (id * 100), KEY (number)",
+        "prefix CHAR(1) AS (code)",
+        "day DATE AS (code)",
+        "KEY ((code + 0))",
+        "CHECK (code > 0)",
+    ],
+)
+def test_row_about_which_an_expression_warns_is_applied(source, connection, database, element, key):
+    query(source, f"CREATE TABLE t (id INT {key}, code CHAR(5), body JSON, {element})")
+    for statement in [
+        "INSERT INTO {} (id, code, body) VALUES (1, '1', NULL), (2, '2x', '[1]'), (3, '3x', NULL)",
+        "UPDATE {} SET code = '4x' WHERE id = 2",
+        "DELETE FROM {} WHERE id = 3",
+    ]:
+        run_with_setting(source, "sql_mode = ''", statement.format(f"{database}.t"))
+        wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
+@pytest.mark.parametrize("column", ["amount TINYINT", "twice TINYINT AS (amount * 2)"])
+def test_value_beyond_its_column_stops_the_channel_beside_a_warning(
+    source, connection, database, column
+):
+    query(
+        source,
+        "CREATE TABLE t (code TEXT, amount INT, number INT AS (code + 0),"
+        " twice INT AS (amount * 2))",
+    )
+    wait_for_replica(connection, source)
+    query(connection, f"ALTER TABLE t MODIFY {column}")
+    insertion = f"INSERT INTO {database}.t (code, amount) VALUES ('1x', 1), ('2x', 300)"
+    run_with_setting(source, "sql_mode = ''", insertion)
+    assert f"for column '{column.split()[0]}'" in wait_for_channel_error(connection, source)
+    assert query(connection, "SELECT * FROM t") == []
 
 
 def test_documents_keep_the_types_of_their_scalars(source, connection):
@@ -369,17 +416,6 @@ def test_omitted_change_of_an_order_can_be_made_later(source, connection, databa
     query(source, "INSERT INTO t VALUES ('a', 1)")
     wait_for_replica(connection, source)
     assert_equal_rows(source, connection, database)
-
-
-@known_bug("journal/bugs/open/channel-misses-differences-of-tables.md")
-def test_table_that_was_created_with_another_order_stops_the_channel(source, connection):
-    query(source, "CREATE TABLE t (kind ENUM('a', 'b'))")
-    wait_for_replica(connection, source)
-    run_statements(connection, "DROP TABLE t", "CREATE TABLE t (kind ENUM('b', 'a'))")
-    query(source, "INSERT INTO t VALUES ('a')")
-    has_stopped = wait_for_channel_error(connection, source)
-    rows = query(connection, "SELECT * FROM t")
-    assert_known_bug_fixed(has_stopped or rows == [("a",)], f"the table has {rows}")
 
 
 def test_ids_of_deleted_rows_are_not_generated_again(source, connection):

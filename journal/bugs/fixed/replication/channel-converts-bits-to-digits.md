@@ -11,4 +11,4 @@ job of one schema change must agree on it during a rolling upgrade.
 
 **Cost.** None.
 
-**Test.** `test_conversion_of_bits_to_a_blob_stops_the_channel`.
+**Test.** `test_conversion_of_bits_to_a_blob_is_applied` covers [cluster version 6](channel-refuses-conversion-of-bits.md), which needs no refusal.

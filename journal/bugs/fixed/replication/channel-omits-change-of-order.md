@@ -12,6 +12,6 @@ store the change's GTID, so a new connection compares again. It stops only if a 
 Twinleaf can make one change in any sequence.
 
 **Cost.** `Executed_Gtid_Set` lacks the change until Twinleaf has made it. Tables that [differ from the
-start](../../open/channel-misses-differences-of-tables.md) are still not detected.
+start](channel-ignores-source-definitions.md) need another check.
 
 **Tests.** `test_omitted_change_of_an_order_stops_the_channel_at_the_next_row` and `test_omitted_change_of_an_order_can_be_made_later`.

@@ -12,7 +12,7 @@ changes showed them. The log then has the session's zone and `ALGORITHM=COPY`. A
 the statement has used it.
 
 **Cost.** Such a change of such a table rewrites its rows. If it would change a key, it fails while the log is on, and stops a channel.
-MySQL's rules are copied by hand, so [some changes](../../open/some-table-copies-are-not-recognized.md) still differ.
+MySQL's rules are copied by hand, and [combined changes](combined-changes-copy-table.md) needed further ones.
 
 **Tests.** `test_stored_column_is_equal_after_changes_in_other_time_zones` for each direction,
 `test_rebuild_keeps_a_stored_key_or_is_refused` and `test_rebuild_that_changes_a_stored_key_stops_the_channel`.
