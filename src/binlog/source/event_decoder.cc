@@ -47,13 +47,6 @@ bool GetBit(std::string_view bitmap, size_t index) {
   return index / 8 < bitmap.size() && (bitmap[index / 8] >> index % 8 & 1) != 0;
 }
 
-// Like ReadLiteral(), but ignores the M and D of the floating-point `type`.
-std::optional<std::string> ReadUnroundedLiteral(const SourceColumn& column, DataType type,
-                                                ByteReader reader) {
-  type.scale = kFloatingScale;
-  return ReadLiteral(column, type, reader);
-}
-
 // In MySQL's serialization format, the low one bits of the first byte count the further bytes.
 uint64_t ReadPrefixedInteger(ByteReader& reader) {
   const auto first_byte = reader.ReadFixed<uint8_t>();
@@ -150,19 +143,11 @@ StatusOr<std::vector<SourceRowChange>> SourceRowsEvent::DecodeRows(
       if (!GetBit(present_columns, i)) return MakeSettingError("binlog_row_image = FULL");
     }
   }
-  // `old_row` is null if `row` is the old image, and empty for an insertion.
-  const auto read_row = [&](LiteralRow& row, const LiteralRow* old_row) -> Status {
+  const auto read_row = [&](LiteralRow& row) -> Status {
     const std::string_view nulls = reader.ReadRaw(bitmap_size);
     for (size_t i = 0; i < types.size(); ++i) {
-      const ByteReader value_reader = reader;
       std::optional<std::string> literal =
           GetBit(nulls, i) ? "NULL" : ReadLiteral(table->columns[i], *types[i], reader);
-      // MySQL keeps the digits of existing values when ALTER TABLE lowers the D of DOUBLE(M,D).
-      // The target rounds such a value when it writes the row. Only a changed one must be exact.
-      if (!GetBit(nulls, i) && types[i]->IsFloatingPoint() && (!literal || old_row == nullptr)) {
-        literal = ReadUnroundedLiteral(table->columns[i], *types[i], value_reader);
-        if (old_row != nullptr && (old_row->empty() || (*old_row)[i] != literal)) literal.reset();
-      }
       if (!literal) {
         return MakeError(errors::kInvalidArgument,
                          "Column {} of table '{}.{}' has a value at the source that {} cannot "
@@ -176,9 +161,8 @@ StatusOr<std::vector<SourceRowChange>> SourceRowsEvent::DecodeRows(
   std::vector<SourceRowChange> changes;
   while (!reader.empty()) {
     SourceRowChange& change = changes.emplace_back();
-    if (type != EventType::kWriteRows) TL_RETURN_IF_ERROR(read_row(change.old_row, nullptr));
-    if (type != EventType::kDeleteRows)
-      TL_RETURN_IF_ERROR(read_row(change.new_row, &change.old_row));
+    if (type != EventType::kWriteRows) TL_RETURN_IF_ERROR(read_row(change.old_row));
+    if (type != EventType::kDeleteRows) TL_RETURN_IF_ERROR(read_row(change.new_row));
   }
   if (reader.ok()) return changes;
   return MakeError(errors::kCorruption,

@@ -52,19 +52,8 @@ bool IsChangedSilently(const Value& value, const DataType& source, const DataTyp
 }
 
 template <typename Number>
-std::optional<std::string> ReadFloatingPoint(const DataType& type, ByteReader& reader) {
-  double number = ReadFiniteNumber<Number>(reader);
-  if (type.scale != kFloatingScale &&
-      IsChangedSilently(Value::Double(number), DataType::Double(), type)) {
-    return std::nullopt;
-  }
-  // FLOAT(8,2) stores its maximum 999999.99 as 1000000, which is out of range as a literal.
-  if (type.id == TypeId::kFloat && type.scale != kFloatingScale && type.length != 0) {
-    const double maximum =
-        std::pow(10.0, type.length - type.scale) - 1 / std::pow(10.0, type.scale);
-    if (static_cast<float>(maximum) == std::abs(number)) number = std::copysign(maximum, number);
-  }
-  return fmt::format("{:.16e}", number);
+std::string ReadFloatingPoint(ByteReader& reader) {
+  return fmt::format("{:.16e}", ReadFiniteNumber<Number>(reader));
 }
 
 std::string ReadDecimal(int precision, int scale, ByteReader& reader) {
@@ -287,9 +276,9 @@ std::optional<std::string> ReadSourceLiteral(const SourceColumn& column,
     case FieldType::kNewDecimal:
       return ReadDecimal(first, second, reader);
     case FieldType::kFloat:
-      return ReadFloatingPoint<float>(target_type, reader);
+      return ReadFloatingPoint<float>(reader);
     case FieldType::kDouble:
-      return ReadFloatingPoint<double>(target_type, reader);
+      return ReadFloatingPoint<double>(reader);
     case FieldType::kDate: {
       const uint64_t date = ReadLittleEndian(3, reader);
       return fmt::format("'{:04}-{:02}-{:02}'", date >> 9, date >> 5 & 15, date & 31);

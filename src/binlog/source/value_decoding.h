@@ -19,8 +19,8 @@ namespace twinleaf::binlog {
 inline constexpr std::string_view kDocumentIntroducer = "_json_value";
 
 // Returns the value as an SQL literal, with a TIMESTAMP in UTC. `column` must be stored exactly as
-// `target_type`. Returns nothing if that type would round the value or remove its trailing spaces,
-// which strict mode permits.
+// `target_type`. Returns nothing if that type would remove the value's trailing spaces, which
+// strict mode permits.
 std::optional<std::string> ReadLiteral(const SourceColumn& column, const DataType& target_type,
                                        ByteReader& reader);
 

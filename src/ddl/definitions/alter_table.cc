@@ -827,7 +827,7 @@ class Alteration {
   std::set<catalog::ColumnId> new_default_ids_;
   // The generated columns that get new values although their definitions are unchanged.
   std::set<catalog::ColumnId> recomputed_ids_;
-  // Those columns can be in the primary or shard key. None is in a foreign key.
+  // Those columns can be in the primary key, the shard key or a foreign key. None is referenced.
   bool replaces_generated_keys_ = false;
   std::string dropped_index_name_;
   // The rows get other keys or partitions, so all indexes are built again.

@@ -360,8 +360,6 @@ def test_rebuild_that_changes_a_stored_key_stops_the_channel(source, connection,
 @pytest.mark.parametrize(
     ("target_type", "source_type", "exact_value", "changed_value"),
     [
-        ("FLOAT(7, 2)", "FLOAT", "1.1", "1.125"),
-        ("DOUBLE(7, 2)", "DOUBLE", "1.1", "1.125"),
         ("VARCHAR(3)", "VARCHAR(9)", "'éé '", "'éé   '"),
         ("TINYTEXT", "TEXT", "'a '", "RPAD('a', 300, ' ')"),
     ],
