@@ -7,7 +7,8 @@
 
 **Cause.** Strict mode permits both, and the log does not have the scale of a floating-point column.
 
-**Fix.** The decoder converts such a value to the column's type, and stops the channel if the result differs.
+**Fix.** The decoder converts such a value to the column's type, and stops the channel if the result differs. A floating-point value is
+now [stored with all its digits](../sql/copy-of-double-is-rounded.md) instead.
 
 **Cost.** One conversion for each value of those columns that might not fit.
 
