@@ -122,6 +122,7 @@ void Branch::Write(std::string_view key, std::optional<std::string_view> value,
   }
   entry->second = value;
   value_size += value.value_or("").size();
+  if (is_new) key_size += key.size();
 }
 
 void Branch::WriteForEarlierCall(std::string_view key, std::string_view value,
@@ -316,6 +317,7 @@ void BranchTable::UndoCalls(Branch& branch, uint64_t first_call_number) {
       !branch.undo_log.empty() && branch.undo_log.front().call_number >= first_call_number) {
     branch.DiscardUndoLog(*long_work_);
     long_work_->DestroyInBackground(std::move(branch.writes));
+    branch.key_size = 0;
     // `size` includes all before images, and `memory_size` only the kept ones.
     const size_t size =
         std::min({std::exchange(branch.value_size, 0), branch.size, branch.memory_size});

@@ -101,6 +101,7 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   size_t size = 0;               // What counts against EngineOptions::max_branch_size.
   size_t memory_size = 0;        // What counts against the node's memory budget.
   size_t value_size = 0;         // The part of both that the values of its writes take.
+  size_t key_size = 0;           // Of the keys that it has written or deleted.
   size_t short_memory_size = 0;  // `memory_size` when it last counted as short.
   size_t before_image_size = 0;  // The part of `size` that only its commit record will have.
   // The values that locked keys had before its writes, where it has kept them for the change log.

@@ -69,6 +69,27 @@ TEST_F(FullDiskTest, LargeCommitsClaimTheirSpaceTogether) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "8");
 }
 
+TEST_F(FullDiskTest, LargeDeletionsClaimTheSpaceOfTheirKeys) {
+  StartSqlCluster({.leaf_count = 2});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a VARBINARY(3000), KEY (a))");
+  for (int first_id = 0; first_id < 4000; first_id += 1000) {
+    Execute(fmt::format(
+        "INSERT INTO t WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < "
+        "1000) SELECT n + {}, REPEAT('x', 3000) FROM r",
+        first_id));
+  }
+  for (simulation::SimulatedNode* leaf : cluster_->leaves()) {
+    leaf->disk().SetUnreservedSize(1 << 20);
+    leaf->disk().SetFreeReserveSize(8 << 20);
+  }
+  EXPECT_THAT(Query("DELETE FROM t"), testing::StartsWith("ERROR 1114"));
+  // They can use a reserve that has room for them.
+  for (simulation::SimulatedNode* leaf : cluster_->leaves())
+    leaf->disk().SetFreeReserveSize(1 << 30);
+  Execute("DELETE FROM t");
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "0");
+}
+
 TEST_F(FullDiskTest, PairWithoutHalfOfItsReserveOnlyDeletes) {
   StartSqlCluster({});
   for (const char* table : {"t", "truncated", "dropped"}) {

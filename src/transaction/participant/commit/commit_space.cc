@@ -64,11 +64,10 @@ bool AddsData(const BranchPointer& branch) {
 }  // namespace
 
 Status AdmitCommit(ShardState& shard, std::span<const BranchPointer> branches) {
-  uint64_t value_size = 0;
+  uint64_t size = 0;
   for (const BranchPointer& branch : branches)
-    value_size += branch->is_staged ? 0 : branch->value_size;
-  if (value_size <= std::min<uint64_t>(shard.options.max_unstaged_size, kMaxUnclaimedSize))
-      [[likely]] {
+    size += branch->is_staged ? 0 : branch->key_size + branch->value_size;
+  if (size <= std::min<uint64_t>(shard.options.max_unstaged_size, kMaxUnclaimedSize)) [[likely]] {
     if (!shard.store->IsDiskReserveLow()) return OkStatus();
     if (std::ranges::none_of(branches, AddsData)) return AdmitDeletions(shard, branches);
     // The master now lets a partner with space take over.
@@ -78,11 +77,22 @@ Status AdmitCommit(ShardState& shard, std::span<const BranchPointer> branches) {
   }
   for (const BranchPointer& branch : branches) {
     if (branch->is_staged || branch->has_ended()) continue;
-    ClaimCommitSpace(shard, *branch, branch->value_size);
+    ClaimCommitSpace(shard, *branch, branch->key_size + branch->value_size);
   }
+  Status status;
   for (const BranchPointer& branch : branches) {
-    if (branch->disk_claim != nullptr) return CheckCommitSpace(shard, *branch);
+    if (branch->disk_claim == nullptr) continue;
+    status = CheckCommitSpace(shard, *branch);
+    break;
   }
+  const auto needs_claim = [](const BranchPointer& branch) {
+    return branch->is_staged || branch->spilled_runs != nullptr || AddsData(branch);
+  };
+  if (status.ok() || std::ranges::any_of(branches, needs_claim) ||
+      std::ranges::none_of(branches, DeletesRows) || !AdmitDeletions(shard, branches).ok()) {
+    return status;
+  }
+  for (const BranchPointer& branch : branches) branch->disk_claim.reset();
   return OkStatus();
 }
 

@@ -10,8 +10,8 @@
 // failed write of the log or of a flush stops the node. See journal/design/large-commits.md.
 namespace twinleaf::transaction {
 
-// For the undecided `branches` of one transaction. Those with large values claim their space until
-// they end. Small values can use half of the disk's reserve. Deletions can use what the flushes do
+// For the undecided `branches` of one transaction. Large ones claim their space until
+// they end. Small ones can use half of the disk's reserve. Deletions can use what the flushes do
 // not need, and the records of schema changes and of the outcomes of loads can use all of it.
 Status AdmitCommit(ShardState& shard, std::span<const BranchPointer> branches);
 
