@@ -866,6 +866,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The ingestions of a load kept flushes waiting](bugs/fixed/storage/ingestions-starve-flushes.md)
 - [On nearly full disks, a large commit never ended](bugs/fixed/storage/large-commit-on-full-disks.md)
 - [Large commits on nearly full disks stopped both leaves of a pair](bugs/fixed/storage/large-commits-fill-disk.md)
+- [One large DELETE filled the disks of a healthy pair](bugs/fixed/storage/large-commits-ignore-keys.md)
 - [A pair with a low disk reserve refused the statements that free its space](bugs/fixed/storage/low-reserve-refuses-cleanup.md)
 - [A damaged footer kept a leaf with a half-full disk from starting](bugs/fixed/storage/lsm-salvage-lacks-space.md)
 - [A damaged file changed the storage engine of a leaf with one thread](bugs/fixed/storage/quarantine-changes-engine.md)
