@@ -42,6 +42,7 @@ def run_cluster(base_port, **options):
     # Below the build directory, because the log needs a file system with direct I/O.
     directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=BUILD_DIRECTORY))
     with Cluster(directory, base_port, **{"memory_limit": "512MiB", **options}) as cluster:
+        cluster.wait_for_voters()
         yield cluster
     assert not cluster.find_crashes(), "\n".join(cluster.find_crashes())
     shutil.rmtree(directory)

@@ -13,7 +13,7 @@ aggregators were killed after 6 s. The servers were the same in all runs, and th
 
 | Load generator | Completed in the 63 s after the kill | Lost connections |
 |---|---|---|
-| Release 0.4.0 | 140 and 68 statements, in bursts about 10 to 17 s apart | 1,763 and 1,640 |
+| Release 0.4.0 | 140 and 68 statements, most of them in bursts 7 to 16 s apart | 1,763 and 1,640 |
 | With the fix | The offered rate, from the third second on | 837, which is each connection once |
 
 **Result: reproduced, and the cause is the generator.** The repeated losses fit logins that reach `connect_timeout` while the generator is

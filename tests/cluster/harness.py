@@ -223,6 +223,17 @@ class Cluster:
 
         wait_until(is_redundant, "every partition to serve with two copies", timeout_seconds)
 
+    def wait_for_voters(self) -> None:
+        """A new cluster can serve while its master is still the only voter."""
+
+        def has_all_voters() -> bool:
+            nodes = self.get_status()["nodes"]
+            return sum(bool(node.get("is_voter")) for node in nodes) >= (
+                5 if len(nodes) >= 5 else 3
+            )
+
+        wait_until(has_all_voters, "the voters of a new cluster")
+
     def find_crashes(self) -> list[str]:
         """Returns the excerpts of node logs that report a failed check or a fatal signal."""
         excerpts = []
