@@ -691,6 +691,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [ORDER BY ran an assignment before the sort](bugs/fixed/sql/assignment-alias-in-order.md)
 - [An inserted value read NULL from an AUTO_INCREMENT column](bugs/fixed/sql/assignment-reads-other-value.md)
 - [A comparison of two binary collations depended on its order](bugs/fixed/sql/binary-collation-join.md)
+- [A BIT that was copied to a string column gave bytes instead of digits](bugs/fixed/sql/bit-copied-as-bytes.md)
 - [The errors of foreign keys showed a hidden child table](bugs/fixed/sql/cascade-error-showed-hidden-row.md)
 - [A multi-row `DELETE` left orphans in a table without a primary key](bugs/fixed/sql/cascade-of-moved-row.md)
 - [A cascade of a shard key gave error 1452](bugs/fixed/sql/cascade-of-shard-key.md)
@@ -743,6 +744,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An index on an expression changed a comparison](bugs/fixed/sql/indexed-expression-comparison.md)
 - [An index on an expression disabled a materialized view](bugs/fixed/sql/indexed-expression-disables-view.md)
 - [An index on an expression changed answers in other time zones](bugs/fixed/sql/indexed-expression-time-zone.md)
+- [A filter of information_schema by a variable got error 1267](bugs/fixed/sql/information-schema-filtered-by-variable.md)
 - [A subquery or window lost an implied order](bugs/fixed/sql/inherited-order.md)
 - [INSERT IGNORE into a self-referencing table kept the later duplicate](bugs/fixed/sql/insert-ignore-parent-order.md)
 - [An invalid date literal found no rows instead of an error](bugs/fixed/sql/invalid-date-literal.md)
@@ -764,6 +766,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Columns of release 0.2.0 silently merged keys that MySQL distinguishes](bugs/fixed/sql/legacy-collation-weights.md)
 - [A join of a legacy and a converted column depended on its plan](bugs/fixed/sql/legacy-join-depends-on-index.md)
 - [LIKE ignored NO_BACKSLASH_ESCAPES and wildcards as escapes](bugs/fixed/sql/like-escapes.md)
+- [A list could not name the member '' of a SET](bugs/fixed/sql/list-with-empty-set-member.md)
 - [LOAD DATA ran SET in the order of the columns](bugs/fixed/sql/load-assignment-order.md)
 - [The checks of LOAD DATA missed some values of SET](bugs/fixed/sql/load-checks-miss-indirect-values.md)
 - [LOAD DATA misread a date that passed through a variable](bugs/fixed/sql/load-date-through-variable.md)
@@ -837,6 +840,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Valid statements got errors](bugs/fixed/sql/valid-statement-errors.md)
 - [A condition ran before its variable was assigned](bugs/fixed/sql/variable-condition-pushdown.md)
 - [Names of user variables ignored only the case of ASCII letters](bugs/fixed/sql/variable-name-case.md)
+- [A variable with a text that was cut from a date got error 1267](bugs/fixed/sql/variable-of-cut-date.md)
 - [A user variable replaced bytes by question marks](bugs/fixed/sql/variable-replaces-bytes.md)
 - [Subqueries and conditions missed the assignments of their statement](bugs/fixed/sql/variables-in-subqueries.md)
 - [The column of a view lacked the comment of its source](bugs/fixed/sql/view-column-lacks-comment.md)

@@ -27,12 +27,7 @@ std::optional<Collation> FindMissingCollation(const Expression& value, const Bin
       collation == Collation::kBinary || !IsCreatedText(value)) {
     return std::nullopt;
   }
-  // The names of the system do not depend on the connection.
-  if (value->IsCall({FunctionId::kDatabase, FunctionId::kUser, FunctionId::kCurrentUser,
-                     FunctionId::kCurrentRole, FunctionId::kVersion, FunctionId::kCharset,
-                     FunctionId::kCollation})) {
-    return std::nullopt;
-  }
+  if (IsSystemName(value)) return std::nullopt;
   // As in MySQL, UUID() is utf8mb3, so that its variable is comparable to any utf8mb4 column.
   const bool is_utf8mb3 = value->IsCall(FunctionId::kUuid) &&
                           GetCollationInfo(collation).character_set == CharacterSet::kUtf8mb4;
@@ -67,6 +62,28 @@ StatusOr<Expression> ApplyCollation(Expression value, Collation collation) {
 }
 
 }  // namespace
+
+bool ComparesTexts(FunctionId function) {
+  using enum FunctionId;
+  constexpr expression::FunctionSet kComparingFunctions =
+      expression::kRelations | expression::kRegexFunctions |
+      expression::FunctionSet{kIn,        kBetween, kLike,       kStrcmp,  kField,
+                              kFindInSet, kLocate,  kInstr,      kNullif,  kSimpleCase,
+                              kGreatest,  kLeast,   kJsonSearch, kCharset, kCollation};
+  return kComparingFunctions.Contains(function);
+}
+
+bool IsSystemName(const Expression& value) {
+  return value->IsCall({FunctionId::kDatabase, FunctionId::kUser, FunctionId::kCurrentUser,
+                        FunctionId::kCurrentRole, FunctionId::kVersion, FunctionId::kCharset,
+                        FunctionId::kCollation});
+}
+
+Expression ConvertToCollation(const Expression& text, Collation collation) {
+  DataType type = text->type();
+  type.collation = collation;
+  return expression::MakeCast(text, type);
+}
 
 StatusOr<Expression> ApplyConnectionCollation(Expression value, const BindingState& state) {
   // The literals of a view with another collation would conflict with the result.
@@ -121,12 +138,8 @@ const Expression& RemoveConnectionCollation(const Expression& value) {
 
 std::optional<Collation> FindComparisonCollation(const expression::Expression& node) {
   using enum FunctionId;
-  constexpr expression::FunctionSet kComparingFunctions =
-      expression::kRelations | expression::kRegexFunctions |
-      expression::FunctionSet{kIn,        kBetween, kLike,       kStrcmp,  kField,
-                              kFindInSet, kLocate,  kInstr,      kNullif,  kSimpleCase,
-                              kGreatest,  kLeast,   kJsonSearch, kCharset, kCollation};
-  if (!node.IsCall(kComparingFunctions)) return std::nullopt;
+  if (node.kind() != ExpressionKind::kCall || !ComparesTexts(node.function_id()))
+    return std::nullopt;
   const ExpressionList& arguments = node.arguments();
   ExpressionList operands;
   for (size_t i = 0; i < arguments.size(); ++i) {

@@ -10,6 +10,15 @@
 // connection. The expression library knows no connection, and gives it the default collation.
 namespace twinleaf::binder {
 
+// Returns whether the result of `function` depends on the collation of its arguments.
+bool ComparesTexts(expression::FunctionId function);
+
+// Returns whether `value` is a call like DATABASE(), whose collation no connection affects.
+bool IsSystemName(const Expression& value);
+
+// Returns the string `text` with `collation`, and with the coercibility of a column.
+Expression ConvertToCollation(const Expression& text, Collation collation);
+
 // If the function result `value` is such a text, returns it with the collation and coercibility of
 // a literal. The definitions of tables keep the default collation, which their keys are encoded in.
 // So does a text that also stands for a number or a time, as from DAYNAME(). It yields to the

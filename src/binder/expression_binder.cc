@@ -8,6 +8,7 @@
 #include "binder/fulltext_match.h"
 #include "binder/function_binder.h"
 #include "binder/literals.h"
+#include "binder/metadata_collation.h"
 #include "binder/operators.h"
 #include "binder/quotient_digits.h"
 #include "binder/subquery_binder.h"
@@ -357,6 +358,7 @@ StatusOr<Expression> ExpressionBinder::BindCall(FunctionId function, const sql::
   // The negation of a parameter has the signedness of its derived type, whatever the client sent.
   if (function == FunctionId::kNegate && IsUnsignedInPlaceOfSigned(arguments[0], state_.context))
     return MakeCall(FunctionId::kSignedSubtract, {MakeConstant(Value::Int(0)), arguments[0]});
+  ResolveMetadataCollations(function, arguments, scope);
   if (function == FunctionId::kBetween)
     TL_RETURN_IF_ERROR(ApplyDefinitionCollation(arguments, scope, state_));
   return MakeCoercedCall(function, std::move(arguments), state_.IsStored());
@@ -377,6 +379,7 @@ StatusOr<std::vector<ExpressionList>> ExpressionBinder::BindComparedRows(
     TL_RETURN_IF_ERROR(
         state_.AddLiteralChecks(rows.size() > 2 ? FunctionId::kIn : FunctionId::kEqual, fields));
     TL_RETURN_IF_ERROR(MatchWindowScale(FunctionId::kEqual, scope, fields));
+    ResolveMetadataCollations(FunctionId::kEqual, fields, scope);
     TL_RETURN_IF_ERROR(ApplyDefinitionCollation(fields, scope, state_));
     for (size_t row = 0; row < rows.size(); ++row) rows[row][i] = std::move(fields[row]);
   }

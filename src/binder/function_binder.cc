@@ -7,6 +7,7 @@
 #include "binder/created_text.h"
 #include "binder/expression_binder.h"
 #include "binder/json_scalar.h"
+#include "binder/metadata_collation.h"
 #include "binder/quotient_digits.h"
 #include "binder/variable_binder.h"
 #include "binder/window_binder.h"
@@ -110,6 +111,7 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
   TL_RETURN_IF_ERROR(state_.AddLiteralChecks(function, arguments));
   variables_.FoldNullVariables(function, arguments);
   TL_RETURN_IF_ERROR(MatchWindowScale(function, scope, arguments));
+  ResolveMetadataCollations(function, arguments, scope);
   if (function == FunctionId::kStrcmp || function == FunctionId::kField)
     TL_RETURN_IF_ERROR(ApplyDefinitionCollation(arguments, scope, state_));
   // Only a table's checks need JSON_VALID() to parse bytes.

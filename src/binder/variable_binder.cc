@@ -4,6 +4,7 @@
 
 #include "binder/created_text.h"
 #include "binder/expression_binder.h"
+#include "binder/variable_collation.h"
 #include "expression/coercion/coercion.h"
 #include "types/conversion.h"
 #include "types/utf8.h"
@@ -63,6 +64,8 @@ StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, S
   ++statement_.volatile_call_count;
   TL_ASSIGN_OR_RETURN(Expression value, expressions_.BindExpression(*node.arguments[0], scope));
   TL_ASSIGN_OR_RETURN(value, ApplyConnectionCollationToText(std::move(value), state_));
+  if (const std::optional<Collation> collation = FindVariableCollation(value, scope.query, state_))
+    value = ConvertToCollation(value, *collation);
   // As in MySQL, the variable of a field remains a string: a row can skip the assignment.
   // An ASCII constant has the same bytes in the field's character set.
   const bool keeps_field_type =

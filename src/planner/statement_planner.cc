@@ -4,6 +4,7 @@
 
 #include "binder/created_text.h"
 #include "binder/quotient_digits.h"
+#include "binder/variable_collation.h"
 #include "expression/operands/operand.h"
 #include "planner/implicit_order.h"
 #include "planner/migrations/legacy_collation_warning.h"
@@ -101,12 +102,20 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
   result_.has_locking_read |= context_.locks_all_reads;
   auto& body = result_.statement.body.emplace<plan::Query>();
   OrderLimitedRows(*bound, logical_);
+  // Planning rewrites the sources of the outputs.
+  std::vector<std::optional<Collation>> variable_collations;
+  for (const Output& output : bound->outputs) {
+    variable_collations.push_back(
+        is_for_variables ? binder::FindVariableCollation(output.value, bound.get(), binder_.state())
+                         : std::nullopt);
+  }
   TL_ASSIGN_OR_RETURN(body.root, planner_.PlanRoot(*bound));
   body.root = OrderSmallResult(*bound, std::move(body.root), logical_);
-  for (const Output& output : bound->outputs) {
+  for (size_t i = 0; i < bound->outputs.size(); ++i) {
+    const Output& output = bound->outputs[i];
     body.outputs.push_back(output.slot);
     result_.columns.emplace_back(output.column).type.collation =
-        binder::GetResultCollation(output, binder_.state());
+        variable_collations[i].value_or(binder::GetResultCollation(output, binder_.state()));
   }
   SlotSet required(body.outputs.begin(), body.outputs.end());
   if (counts_found_rows && !is_evaluated_once) {

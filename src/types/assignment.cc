@@ -177,7 +177,11 @@ class Assignment {
   Status AssignBit() {
     const Int128 maximum = GetIntegerRange(column_).max;
     Int128 bits = 0;
-    if (!source_.IsNumeric()) ConvertToText();
+    if (source_.HasMembers()) {
+      PrepareForNumericContext(source_, context_, &value_);
+    } else if (!source_.IsNumeric()) {
+      ConvertToText();
+    }
     if (IsText()) {
       if (source_.IsString()) ConvertLatin1Bytes(source_, Collation::kBinary, &value_);
       for (const char byte : value_.GetString())
@@ -325,6 +329,9 @@ class Assignment {
         (source_.id == TypeId::kFloat || FormatValue(value_, source_).size() > column_.length)) {
       value_.SetString(FormatFittingDouble(ConvertToDouble(value_), column_.length));
     }
+    // As in MySQL, only a TEXT or BLOB gets the bytes of a BIT.
+    if (source_.id == TypeId::kBit && column_.id != TypeId::kText)
+      value_.SetString(FormatValue(value_, DataType::BigInt(/*is_unsigned=*/true)));
     if (value_.IsMarked()) value_.SetString(value_.GetString());
     ConvertToText();
     if (source_.collation != column_.collation)
@@ -419,7 +426,9 @@ class Assignment {
     const std::string_view text = GetMemberText(value);
     if (column_.id == TypeId::kEnum) return GetMemberNumber(column_, text) != 0;
     return std::ranges::all_of(std::views::split(text, ','), [&](const auto& name) {
-      return GetMemberNumber(column_, {name.begin(), name.end()}) != 0;
+      // An empty text is the empty set, whereas "," names the member ''.
+      const std::string_view member(name.begin(), name.end());
+      return GetMemberNumber(column_, member.empty() ? "," : member) != 0;
     });
   }
 

@@ -19,7 +19,7 @@ DataType GetIntermediateType(const DataType& old_type, const DataType& new_type,
                              const ConversionContext& context) {
   if (old_type.id == TypeId::kBit && new_type.id == TypeId::kText &&
       !context.converts_bits_to_digits) {
-    return DataType::Varchar(sizeof(uint64_t), Collation::kBinary).WithNullable(true);
+    return DataType::Text(sizeof(uint64_t), Collation::kBinary).WithNullable(true);
   }
   if (old_type.id == TypeId::kBit) return DataType::BigInt(/*is_unsigned=*/true).WithNullable(true);
   if (new_type.id == TypeId::kBit ||
