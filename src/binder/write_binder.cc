@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "binder/transitional_value.h"
+#include "binder/zoned_column.h"
 #include "expression/coercion/coercion.h"
 
 namespace twinleaf::binder {
@@ -139,7 +140,18 @@ Status WriteBinder::BindAutomaticAssignments(const Source& source, plan::WriteTa
     for (const plan::Assignment& item : *assignments)
       changed_slots.insert(source.first_slot + item.column);
   }
-  TL_ASSIGN_OR_RETURN(const auto generated, BindGeneratedValues(source, std::move(changed_slots)));
+  TL_ASSIGN_OR_RETURN(auto generated, BindGeneratedValues(source, changed_slots));
+  // A replica computes all generated values of a row in one time zone, so they must not mix two.
+  const auto is_zoned = [&](const plan::Assignment& item) {
+    return DependsOnTimeZone(columns[item.column], *item.value);
+  };
+  if (std::ranges::any_of(generated, is_zoned)) {
+    TL_ASSIGN_OR_RETURN(generated, BindGeneratedValues(source, source.slots));
+    for (const plan::Assignment& item : generated) {
+      if (is_zoned(item)) changed_slots.insert(source.first_slot + item.column);
+    }
+    TL_ASSIGN_OR_RETURN(generated, BindGeneratedValues(source, std::move(changed_slots)));
+  }
   target.automatic_assignments.insert(target.automatic_assignments.end(), generated.begin(),
                                       generated.end());
   return OkStatus();
