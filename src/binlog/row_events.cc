@@ -220,7 +220,8 @@ Status RowEventBuilder::ChooseOffsets() {
   }
   const auto find_zone = [&](RowView row) {
     std::optional<TimeZoneCode> code = finder.FindOffset({row}, last_offset_);
-    if (!code && change_.table->can_change_time_zone()) code = finder.FindNamedZone(row);
+    if (!code && change_.table->can_change_time_zone())
+      code = finder.FindFallbackZone(row, last_offset_);
     return code.value_or(last_offset_);
   };
   last_offset_ = find_zone(has_new_row ? new_row : old_row);

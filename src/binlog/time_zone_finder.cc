@@ -1,5 +1,6 @@
 #include "binlog/time_zone_finder.h"
 
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,8 +8,9 @@
 #include <string_view>
 #include <utility>
 
+#include "binder/zoned_column.h"
+#include "binlog/zone_names.h"
 #include "ddl/definitions/column_definition.h"
-#include "ddl/definitions/mysql_table_copy.h"
 #include "expression/evaluation_context.h"
 #include "expression/settings_dependence.h"
 
@@ -17,88 +19,49 @@ namespace {
 
 constexpr int kMaxOffset = 14 * 60;
 constexpr TimeZoneCode kFirstNamedCode = kMaxOffset + 1;
-// One zone for each set of rules that has changed its offset since 2015. The order is part of
-// StoredFormat::kBinaryLog.
-constexpr std::string_view kZoneNames[] = {"Europe/Berlin",
-                                           "America/New_York",
-                                           "America/Chicago",
-                                           "America/Denver",
-                                           "America/Los_Angeles",
-                                           "Europe/London",
-                                           "Europe/Athens",
-                                           "Australia/Sydney",
-                                           "Pacific/Auckland",
-                                           "America/Halifax",
-                                           "America/Anchorage",
-                                           "America/Sao_Paulo",
-                                           "America/Mexico_City",
-                                           "America/Santiago",
-                                           "Australia/Adelaide",
-                                           "Africa/Cairo",
-                                           "Africa/Casablanca",
-                                           "Africa/Juba",
-                                           "Africa/Khartoum",
-                                           "Africa/Sao_Tome",
-                                           "Africa/Windhoek",
-                                           "America/Adak",
-                                           "America/Asuncion",
-                                           "America/Campo_Grande",
-                                           "America/Cancun",
-                                           "America/Caracas",
-                                           "America/Chihuahua",
-                                           "America/Ciudad_Juarez",
-                                           "America/Coyhaique",
-                                           "America/Dawson",
-                                           "America/Fort_Nelson",
-                                           "America/Grand_Turk",
-                                           "America/Mazatlan",
-                                           "America/Metlakatla",
-                                           "America/Miquelon",
-                                           "America/Montevideo",
-                                           "America/Nuuk",
-                                           "America/Ojinaga",
-                                           "America/Port-au-Prince",
-                                           "America/Punta_Arenas",
-                                           "America/Scoresbysund",
-                                           "America/St_Johns",
-                                           "Antarctica/Casey",
-                                           "Antarctica/Troll",
-                                           "Antarctica/Vostok",
-                                           "Asia/Almaty",
-                                           "Asia/Amman",
-                                           "Asia/Baku",
-                                           "Asia/Barnaul",
-                                           "Asia/Beirut",
-                                           "Asia/Chita",
-                                           "Asia/Damascus",
-                                           "Asia/Famagusta",
-                                           "Asia/Gaza",
-                                           "Asia/Hovd",
-                                           "Asia/Jerusalem",
-                                           "Asia/Magadan",
-                                           "Asia/Novosibirsk",
-                                           "Asia/Pyongyang",
-                                           "Asia/Qyzylorda",
-                                           "Asia/Sakhalin",
-                                           "Asia/Tehran",
-                                           "Asia/Tomsk",
-                                           "Asia/Ulaanbaatar",
-                                           "Atlantic/Azores",
-                                           "Australia/Lord_Howe",
-                                           "Europe/Astrakhan",
-                                           "Europe/Istanbul",
-                                           "Europe/Saratov",
-                                           "Europe/Volgograd",
-                                           "Pacific/Apia",
-                                           "Pacific/Chatham",
-                                           "Pacific/Easter",
-                                           "Pacific/Fiji",
-                                           "Pacific/Norfolk",
-                                           "Pacific/Tongatapu"};
+constexpr TimeZoneCode kMissingZone = kFirstNamedCode + std::size(kZoneNames);
+// A replica stops at this name with error 1298, whose message quotes it.
+constexpr std::string_view kMissingZoneName = "no time zone gives the STORED values of a row";
+
+using ZonePredicate = absl::FunctionRef<bool(TimeZone)>;
+
+expression::EvaluationContext MakeReplicaContext(TimeZone time_zone) {
+  expression::EvaluationContext context;
+  context.time_zone = time_zone;
+  context.strict = false;
+  context.allow_zero_dates = context.allow_zero_date_parts = true;
+  return context;
+}
+
+bool MatchesZone(int code, ZonePredicate matches) {
+  const StatusOr<TimeZone> time_zone =
+      code == 0 ? TimeZone() : TimeZone::Find(FormatTimeZone(static_cast<TimeZoneCode>(code)));
+  return time_zone.ok() && matches(*time_zone);
+}
+
+std::optional<TimeZoneCode> SearchOffsets(TimeZoneCode preferred_zone, ZonePredicate matches) {
+  if (MatchesZone(preferred_zone, matches)) return preferred_zone;
+  for (const int step : {15, 1}) {
+    for (int size = 0; size <= kMaxOffset; size += step) {
+      for (const int offset : {size, -size}) {
+        if (MatchesZone(offset, matches)) return static_cast<TimeZoneCode>(offset);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<TimeZoneCode> SearchNamedZones(ZonePredicate matches) {
+  for (int code = kFirstNamedCode; code < kFirstNamedCode + std::ssize(kZoneNames); ++code) {
+    if (MatchesZone(code, matches)) return static_cast<TimeZoneCode>(code);
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
 std::string FormatTimeZone(TimeZoneCode code) {
+  if (code == kMissingZone) return std::string(kMissingZoneName);
   return code < kFirstNamedCode ? FormatUtcOffset(code)
                                 : std::string(kZoneNames[code - kFirstNamedCode]);
 }
@@ -109,14 +72,20 @@ std::string FormatUtcOffset(UtcOffset offset) {
 }
 
 TimeZoneFinder::TimeZoneFinder(const catalog::Table& table) : table_(table) {
+  std::vector<bool> is_zoned(table.columns.size());
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
     const catalog::Column& column = table.columns[position];
     if (!column.IsGenerated()) continue;
     StatusOr<expression::ExpressionPtr> value =
         ddl::BindStoredExpression(*column.default_expression, table);
-    if (value.ok() && ddl::DependsOnTimeZone(column, **value)) {
-      columns_.push_back({position, *std::move(value)});
-    }
+    if (!value.ok()) continue;
+    is_zoned[position] = binder::DependsOnTimeZone(column, **value);
+    if (is_zoned[position]) columns_.push_back({position, *value});
+    VisitNodes(**value, [&](const expression::Expression& node) {
+      if (node.kind() == expression::ExpressionKind::kColumn && is_zoned[node.index()])
+        is_zoned[position] = true;
+    });
+    if (is_zoned[position] && !column.is_hidden) replica_columns_.push_back({position, *value});
   }
   for (const catalog::CheckConstraint& check : table.checks) {
     if (!check.is_enforced || check.state != catalog::SchemaState::kPublic) continue;
@@ -127,49 +96,64 @@ TimeZoneFinder::TimeZoneFinder(const catalog::Table& table) : table_(table) {
   }
 }
 
-bool TimeZoneFinder::HasStoredValues(RowView row, TimeZone time_zone) const {
-  expression::EvaluationContext context;
-  context.time_zone = time_zone;
-  context.strict = false;
-  context.allow_zero_dates = context.allow_zero_date_parts = true;
-  for (const expression::ExpressionPtr& condition : checks_) {
-    if (!condition->EvaluateCondition(row, context).value_or(false)) return false;
-  }
-  return std::ranges::all_of(columns_, [&](const DependentColumn& dependent) {
-    const catalog::Column& column = table_.columns[dependent.position];
-    Value value;
-    return dependent.value->EvaluateForColumn(row, column.type, {column.name}, context, &value)
-               .ok() &&
-           value == row[dependent.position];
+bool TimeZoneFinder::SatisfiesChecks(RowView row, TimeZone time_zone) const {
+  expression::EvaluationContext context = MakeReplicaContext(time_zone);
+  return std::ranges::all_of(checks_, [&](const expression::ExpressionPtr& condition) {
+    return condition->EvaluateCondition(row, context).value_or(false);
   });
 }
 
-std::optional<TimeZoneCode> TimeZoneFinder::FindNamedZone(RowView row) const {
-  for (size_t i = 0; i < std::size(kZoneNames); ++i) {
-    const StatusOr<TimeZone> time_zone = TimeZone::Find(kZoneNames[i]);
-    if (time_zone.ok() && HasStoredValues(row, *time_zone))
-      return static_cast<TimeZoneCode>(kFirstNamedCode + i);
+std::optional<Value> TimeZoneFinder::ComputeValue(const DependentColumn& dependent, RowView row,
+                                                  TimeZone time_zone) const {
+  expression::EvaluationContext context = MakeReplicaContext(time_zone);
+  const catalog::Column& column = table_.columns[dependent.position];
+  Value value;
+  if (!dependent.value->EvaluateForColumn(row, column.type, {column.name}, context, &value).ok())
+    return std::nullopt;
+  return value;
+}
+
+bool TimeZoneFinder::HasStoredValues(RowView row, TimeZone time_zone) const {
+  return SatisfiesChecks(row, time_zone) &&
+         std::ranges::all_of(columns_, [&](const DependentColumn& dependent) {
+           return ComputeValue(dependent, row, time_zone) == row[dependent.position];
+         });
+}
+
+bool TimeZoneFinder::ComputeReplicaRow(TimeZone time_zone, Row& row) const {
+  for (const DependentColumn& dependent : replica_columns_) {
+    std::optional<Value> value = ComputeValue(dependent, row, time_zone);
+    if (table_.columns[dependent.position].IsVirtual()) {
+      row[dependent.position] = std::move(value).value_or(Value());
+    } else if (value != row[dependent.position]) {
+      return false;
+    }
   }
-  return std::nullopt;
+  return true;
 }
 
 std::optional<TimeZoneCode> TimeZoneFinder::FindOffset(std::initializer_list<RowView> rows,
                                                        TimeZoneCode preferred_zone) const {
-  const auto matches = [&](int code) {
-    const StatusOr<TimeZone> time_zone =
-        code == 0 ? TimeZone() : TimeZone::Find(FormatTimeZone(static_cast<TimeZoneCode>(code)));
-    return time_zone.ok() &&
-           std::ranges::all_of(rows, [&](RowView row) { return HasStoredValues(row, *time_zone); });
-  };
-  if (matches(preferred_zone)) return preferred_zone;
-  for (const int step : {15, 1}) {
-    for (int size = 0; size <= kMaxOffset; size += step) {
-      for (const int offset : {size, -size}) {
-        if (matches(offset)) return static_cast<TimeZoneCode>(offset);
-      }
-    }
+  return SearchOffsets(preferred_zone, [&](TimeZone time_zone) {
+    return std::ranges::all_of(rows, [&](RowView row) { return HasStoredValues(row, time_zone); });
+  });
+}
+
+TimeZoneCode TimeZoneFinder::FindFallbackZone(RowView row, TimeZoneCode preferred_zone) const {
+  if (const auto code =
+          SearchNamedZones([&](TimeZone time_zone) { return HasStoredValues(row, time_zone); }))
+    return *code;
+  // Writers in several zones have computed the values.
+  Row replica_row(row.begin(), row.end());
+  for (const bool includes_checks : {true, false}) {
+    const auto matches = [&](TimeZone time_zone) {
+      return ComputeReplicaRow(time_zone, replica_row) &&
+             (!includes_checks || SatisfiesChecks(replica_row, time_zone));
+    };
+    if (const auto code = SearchOffsets(preferred_zone, matches)) return *code;
+    if (const auto code = SearchNamedZones(matches)) return *code;
   }
-  return std::nullopt;
+  return kMissingZone;
 }
 
 }  // namespace twinleaf::binlog

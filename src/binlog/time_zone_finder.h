@@ -38,9 +38,10 @@ class TimeZoneFinder {
   // `preferred_zone`, or else the smallest offset, of whole quarters of an hour if possible.
   std::optional<TimeZoneCode> FindOffset(std::initializer_list<RowView> rows,
                                          TimeZoneCode preferred_zone) const;
-  // The same among the named zones, for a `row` that no offset fits. A replica needs time zone
-  // tables for the result.
-  std::optional<TimeZoneCode> FindNamedZone(RowView row) const;
+  // For a `row` that no offset fits, returns the first that exists of: a named zone that fits, for
+  // which a replica needs time zone tables; a zone that gives the STORED values, if possible one
+  // that satisfies the checks; and an invalid name, which stops a replica.
+  TimeZoneCode FindFallbackZone(RowView row, TimeZoneCode preferred_zone) const;
 
  private:
   struct DependentColumn {
@@ -48,10 +49,18 @@ class TimeZoneFinder {
     expression::ExpressionPtr value;
   };
 
+  bool SatisfiesChecks(RowView row, TimeZone time_zone) const;
+  // Returns nothing if the evaluation fails.
+  std::optional<Value> ComputeValue(const DependentColumn& dependent, RowView row,
+                                    TimeZone time_zone) const;
   bool HasStoredValues(RowView row, TimeZone time_zone) const;
+  // Replaces the VIRTUAL values of `row`, and returns whether its STORED values follow from them.
+  bool ComputeReplicaRow(TimeZone time_zone, Row& row) const;
 
   const catalog::Table& table_;
   std::vector<DependentColumn> columns_;
+  // The visible ones of `columns_`, and the generated columns that read those.
+  std::vector<DependentColumn> replica_columns_;
   std::vector<expression::ExpressionPtr> checks_;  // Those that depend on the time zone.
 };
 

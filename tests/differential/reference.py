@@ -57,7 +57,7 @@ def load_time_zones(port: int) -> None:
     """Does the work of mysql_tzinfo_to_sql, which the server's package lacks."""
     with connect(port) as connection, connection.cursor() as cursor:
         cursor.execute("USE mysql")
-        for zone_id, name in enumerate(DAYLIGHT_SAVING_ZONES, start=1):
+        for zone_id, name in enumerate([*DAYLIGHT_SAVING_ZONES, "America/Havana"], start=1):
             transitions = find_transitions(name)
             offsets = list(dict.fromkeys(offset for _, offset in transitions))
             tables: dict[str, list[tuple[object, ...]]] = {
