@@ -569,6 +569,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The commits of job threads left no evidence](bugs/fixed/replication/job-commits-leave-no-evidence.md)
 - [A restart after a large commit started a loop of failovers](bugs/fixed/replication/large-commit-failover-loop.md)
 - [The binary log dropped an index that a replica did not have](bugs/fixed/replication/log-drops-index-that-replica-lacks.md)
+- [The binary log had an arbitrary time zone for some rows](bugs/fixed/replication/log-lacks-time-zone-of-row.md)
 - [A large or slow load ended the binary log](bugs/fixed/replication/long-load-ends-binary-log.md)
 - [The output of mysqlbinlog failed at CREATE DATABASE](bugs/fixed/replication/mysqlbinlog-replay-fails.md)
 - [A newer dump made a channel skip the rows of tables that were empty](bugs/fixed/replication/newer-dump-skips-rows-of-empty-tables.md)
@@ -593,8 +594,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A channel sent its password in clear text despite SOURCE_SSL = 1](bugs/fixed/replication/source-password-without-tls.md)
 - [The binary log ignored sql_log_bin](bugs/fixed/replication/sql-log-bin-has-no-effect.md)
 - [A global sql_log_bin of release 0.4.0 took writes out of the binary log](bugs/fixed/replication/stored-global-sql-log-bin.md)
+- [A table copy in MySQL moved a TIMESTAMP of the repeated hour](bugs/fixed/replication/table-copy-moves-repeated-time.md)
 - [Texts with a UTC offset, and constraints, were evaluated in another time zone](bugs/fixed/replication/texts-and-constraints-lack-time-zone.md)
 - [A stale disk image served with a part of a job's batch](bugs/fixed/replication/unreported-job-batch-is-cut.md)
+- [An UPDATE left generated values of two time zones in a row](bugs/fixed/replication/update-mixes-time-zones.md)
 - [A solo leaf chose a witness in its own failure domain](bugs/fixed/replication/witness-in-own-domain.md)
 - [Witnesses filled up with the records of pairs that were in sync again](bugs/fixed/replication/witness-keeps-obsolete-records.md)
 

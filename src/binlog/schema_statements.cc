@@ -82,21 +82,6 @@ struct ValueSettings {
   bool needs_table_copy = false;
 };
 
-// `column` of `table` is generated, or has an expression as its default.
-bool MayUseTimeZone(const Table& table, const Column& column) {
-  const auto value = ddl::BindStoredExpression(column.default_expression.value_or(""), table);
-  if (value.ok() && (*value)->HasAny(expression::kUsesColumns) &&
-      ddl::DependsOnTimeZone(column, **value)) {
-    return true;
-  }
-  const std::string text = ToLowerAscii(column.default_expression.value_or(""));
-  return column.type.id == TypeId::kTimestamp || text.find("unix") != std::string::npos ||
-         std::ranges::any_of(table.columns, [&](const Column& input) {
-           return input.type.id == TypeId::kTimestamp &&
-                  text.find(ToLowerAscii(QuoteIdentifier(input.name))) != std::string::npos;
-         });
-}
-
 // As in MySQL, the result has a time zone only if that is used: a replica may not know its name.
 ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
   ValueSettings settings;
@@ -114,16 +99,11 @@ ValueSettings GetValueSettings(const Table& old_table, const Table& table) {
       const TypeId old_type = old_table.columns[*source].type.id;
       settings.needs_table_copy |=
           ddl::HaveSameFloatingPointFormat(old_table.columns[*source].type, column.type);
-      const bool uses_date = old_type == TypeId::kTime && column.type.HasDate();
-      if (uses_date) settings.statement_time = old_table.change_settings->statement_time;
-      // A text can have a UTC offset.
-      const bool parses_time =
-          column.type.IsTemporal() &&
-          (old_table.columns[*source].type.IsString() || old_type == TypeId::kJson);
-      uses_time_zone = uses_date || parses_time ||
-                       (old_type == TypeId::kTimestamp) != (column.type.id == TypeId::kTimestamp);
+      if (old_type == TypeId::kTime && column.type.HasDate())
+        settings.statement_time = old_table.change_settings->statement_time;
+      uses_time_zone = ddl::MayConvertWithTimeZone(old_table.columns[*source].type, column.type);
     } else if (column.IsGenerated() || column.HasExpressionDefault()) {
-      uses_time_zone = MayUseTimeZone(table, column);
+      uses_time_zone = ddl::MayComputeWithTimeZone(table, column);
     }
     if (uses_time_zone) settings.time_zone = old_table.change_settings->time_zone;
   }

@@ -84,6 +84,8 @@ struct SharedStatement {
   std::function<Status()> check_incomplete;
   // Whether the source has copied the table of an ALTER TABLE, if its log shows that.
   std::optional<bool> copies_table;
+  // If the source has used its zone SYSTEM: binlog::SystemTimeZone::ListRepeatedPeriodBounds().
+  std::vector<int64_t> repeated_period_bounds;
 };
 
 // The state of the client's session that a schema change depends on.

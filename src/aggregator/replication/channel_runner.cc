@@ -302,7 +302,9 @@ class ChannelApplier {
     TL_RETURN_IF_ERROR(WriteLag(GetLag()));
     TL_RETURN_IF_ERROR(rows_.SetForeignKeyChecks(statement.checks_foreign_keys));
     TL_RETURN_IF_ERROR(session_.Execute(statement.FormatSettings()).status());
+    shared_statement_.repeated_period_bounds.clear();
     if (statement.uses_system_time_zone) {
+      shared_statement_.repeated_period_bounds = system_zone.ListRepeatedPeriodBounds();
       const std::string offset = system_zone.FormatOffset(statement.time);
       TL_RETURN_IF_ERROR(session_.Execute("SET time_zone = " + QuoteString(offset)).status());
     }

@@ -65,4 +65,16 @@ std::string SystemTimeZone::FormatOffset(WallTime time) const {
   return FormatUtcOffset(static_cast<UtcOffset>(std::prev(next)->second));
 }
 
+std::vector<int64_t> SystemTimeZone::ListRepeatedPeriodBounds() const {
+  std::vector<int64_t> bounds;
+  int previous_offset = offsets_.begin()->second;
+  for (const auto& [time, offset] : offsets_) {
+    const int64_t repeated_seconds =
+        int64_t{60} * (std::exchange(previous_offset, offset) - offset);
+    if (repeated_seconds > 0)
+      bounds.insert(bounds.end(), {time - repeated_seconds, time + repeated_seconds});
+  }
+  return bounds;
+}
+
 }  // namespace twinleaf::binlog

@@ -25,6 +25,9 @@ class SystemTimeZone {
   bool HasFixedOffset() const { return offsets_.size() == 1; }
   // Returns the offset at `time`, such as "+05:30".
   std::string FormatOffset(WallTime time) const;
+  // Returns the start and the exclusive end, as Unix times, of each period whose local times occur
+  // twice.
+  std::vector<int64_t> ListRepeatedPeriodBounds() const;
 
  private:
   // In minutes, by the Unix time from which they apply.

@@ -19,6 +19,7 @@
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/transition.h"
+#include "ddl/definitions/zoned_checks.h"
 #include "ddl/names.h"
 #include "execution/write/transitional_columns.h"
 #include "sql/formatter.h"
@@ -176,7 +177,10 @@ class Alteration {
                                        ? CheckInstantAlgorithm(statement_, old_, table_)
                                        : OkStatus();
     RecomputeZonedColumns();
+    // PlanColumnData() changes the ids by which the definitions are compared.
+    const bool is_copied = IsCopiedByOtherServer();
     TL_RETURN_IF_ERROR(PlanColumnData());
+    RefuseRepeatedTimes(is_copied);
     if (!HasGeneratedColumn(old_))
       MarkGeneratedValuesCurrent(builder_.session().active_version, table_);
     if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
@@ -625,14 +629,18 @@ class Alteration {
                                [this](size_t index) { return table_.columns[index].IsVirtual(); });
   }
 
+  // `value` is the bound default of the added `column`.
+  static bool IsLoggedAsLiteral(const Column& column, const expression::Expression& value) {
+    return column.type.IsTemporal() && !value.HasAny(expression::kUsesColumns);
+  }
+
   // A replica computes the default of the added `column` itself, unless that is one date or time.
   Status CheckReplicasGetSameValues(const Column& column) const {
     if (!builder_.snapshot().has_binary_log || !column.HasExpressionDefault()) return OkStatus();
     TL_ASSIGN_OR_RETURN(const expression::ExpressionPtr value,
                         BindStoredExpression(*column.default_expression, table_));
-    const bool is_logged = column.type.IsTemporal() && !value->HasAny(expression::kUsesColumns);
     if (!value->HasAny(expression::kVolatile) &&
-        (is_logged || !value->HasAny(expression::kUsesStatementTime))) {
+        (IsLoggedAsLiteral(column, *value) || !value->HasAny(expression::kUsesStatementTime))) {
       return OkStatus();
     }
     return MakeError(errors::kUnsafeForBinaryLog,
@@ -641,7 +649,7 @@ class Alteration {
                      column.name);
   }
 
-  bool IsCopiedByMysql() const {
+  bool IsCopiedByMysql(const Table& table) const {
     const SessionContext& session = builder_.session();
     if (statement_.algorithm == sql::AlterTable::Algorithm::kCopy) return true;
     const auto changes_character_set = [this](const Column& column) {
@@ -650,14 +658,115 @@ class Alteration {
                              GetCollationInfo(old_.columns[*position].type.collation).character_set;
     };
     return (statement_.converts_text &&
-            std::ranges::any_of(table_.columns, changes_character_set)) ||
+            std::ranges::any_of(table.columns, changes_character_set)) ||
            (session.foreign_key_checks && !statement_.added.foreign_keys.empty()) ||
            std::ranges::any_of(statement_.added.checks, &sql::CheckDefinition::is_enforced) ||
            ((statement_.converts_text || !statement_.actions.empty() ||
              !statement_.added.indexes.empty() || RequestsRebuild(statement_.options)) &&
             // The binary log gives a replica the strict mode where that avoids a copy.
-            NeedsTableCopy(statement_, old_, table_,
+            NeedsTableCopy(statement_, old_, table,
                            session.plan_settings.is_strict || session.shared_statement == nullptr));
+  }
+
+  bool IsCopiedInTimeZone() const {
+    const SharedStatement* source = builder_.session().shared_statement;
+    return source != nullptr && source->copies_table ? *source->copies_table
+                                                     : IsCopiedByMysql(table_);
+  }
+
+  // Returns whether another server runs the statement too.
+  bool IsReplicated() const {
+    const SessionContext& session = builder_.session();
+    return session.shared_statement != nullptr ||
+           (builder_.snapshot().has_binary_log && !session.omits_binary_log);
+  }
+
+  // Returns whether the source of a channel has copied the table, or a replica will.
+  bool IsCopiedByOtherServer() const {
+    if (!IsReplicated()) return false;
+    if (builder_.session().shared_statement != nullptr) return IsCopiedInTimeZone();
+    Table logged_table = table_;
+    for (Column& column : logged_table.columns) {
+      if (old_.FindColumnById(column.id) || column.IsGenerated() || !column.HasExpressionDefault())
+        continue;
+      const auto value = BindStoredExpression(*column.default_expression, table_);
+      if (value.ok() && IsLoggedAsLiteral(column, **value)) column.default_expression.reset();
+    }
+    return IsCopiedByMysql(logged_table);
+  }
+
+  // Returns whether the logged statements make a replica copy the table in the time zone of the
+  // session. The column data must have been planned.
+  bool IsCopiedByReplicaInTimeZone(bool is_copied) const {
+    const auto is_recomputed = [this](uint32_t position) {
+      const catalog::ColumnId id = old_.columns[position].id;
+      return recomputed_ids_.contains(id) ||
+             std::ranges::any_of(transition_.converted_columns,
+                                 [id](const auto& ids) { return ids.second == id; });
+    };
+    if (std::ranges::any_of(ListZonedStoredColumns(old_), is_recomputed)) return true;
+    const auto uses_time_zone = [this](const Column& column) {
+      if (old_.FindColumnById(column.id)) return false;
+      if (const Column* source = FindOldColumn(column); source != nullptr && !column.IsGenerated())
+        return MayConvertWithTimeZone(source->type, column.type);
+      return (column.IsGenerated() || column.HasExpressionDefault()) &&
+             MayComputeWithTimeZone(table_, column);
+    };
+    const auto is_zoned = [this](const auto& check) { return IsZonedCheck(check, table_); };
+    return is_copied && (std::ranges::any_of(table_.columns, uses_time_zone) ||
+                         std::ranges::any_of(table_.checks, is_zoned));
+  }
+
+  // Returns the column that `column` keeps or replaces, or null for an added one.
+  const Column* FindOldColumn(const Column& column) const {
+    const auto ids = transition_.converted_columns.find(column.id);
+    const std::optional<uint32_t> position =
+        old_.FindColumnById(ids == transition_.converted_columns.end() ? column.id : ids->second);
+    return position ? &old_.columns[*position] : nullptr;
+  }
+
+  // MySQL copies a TIMESTAMP through its local time, which gives a repeated time the first instant
+  // in a named zone, and either one in SYSTEM. A job keeps the instant, so the rows would differ.
+  void RefuseRepeatedTimes(bool is_copied) {
+    const SessionContext& session = builder_.session();
+    if (session.active_version < cluster_version::kSafetyFixes || old_.is_temporary ||
+        !IsReplicated()) {
+      return;
+    }
+    const SharedStatement* source = session.shared_statement;
+    const bool has_bounds = source != nullptr && !source->repeated_period_bounds.empty();
+    if (!has_bounds && builder_.evaluation().time_zone.GetName().find_first_of("+-") == 0) return;
+    std::vector<std::string> conditions;
+    std::vector<std::string> names;
+    for (const Column& column : table_.columns) {
+      const Column* old_column = FindOldColumn(column);
+      if (column.type.id != TypeId::kTimestamp || column.is_hidden || column.IsGenerated() ||
+          old_column == nullptr || old_column->type.id != TypeId::kTimestamp) {
+        continue;
+      }
+      const std::string& name = names.emplace_back(sql::QuoteIdentifier(old_column->name));
+      conditions.push_back(
+          has_bounds ? fmt::format("interval(unix_timestamp({}), {}) % 2 <> 1", name,
+                                   fmt::join(source->repeated_period_bounds, ", "))
+                     : fmt::format("unix_timestamp({0}) = unix_timestamp(cast({0} as datetime(6)))",
+                                   name));
+    }
+    if (conditions.empty() ||
+        !(source != nullptr ? is_copied : IsCopiedByReplicaInTimeZone(is_copied))) {
+      return;
+    }
+    // A writer gets a retryable error from this name, but a task finds only its first check.
+    const bool is_name_taken =
+        transition_.numbering ||
+        std::ranges::count(transition_.conditions, catalog::kTransitionCheckName,
+                           &RowCondition::name) != 0;
+    transition_.conditions.push_back(
+        {std::string(is_name_taken ? "repeated time " : catalog::kTransitionCheckName),
+         fmt::format("({})", fmt::join(conditions, ") and (")),
+         MakeUnsupportedError(fmt::format(
+             "replicating a copy of table '{}' while {} has a time that the session's time_zone "
+             "repeats, which MySQL can move to its other instant",
+             old_.name, fmt::join(names, " or ")))});
   }
 
   // A key keeps its values. If they would change, the statement fails only if another server runs
@@ -666,13 +775,9 @@ class Alteration {
     const SessionContext& session = builder_.session();
     if (session.active_version < cluster_version::kSafetyFixes || old_.is_temporary) return;
     const std::vector<uint32_t> positions = ListZonedStoredColumns(old_);
-    const std::optional<bool> is_copied_by_source =
-        session.shared_statement != nullptr ? session.shared_statement->copies_table : std::nullopt;
-    if (positions.empty() || !is_copied_by_source.value_or(IsCopiedByMysql())) return;
-    const bool is_replicated = session.shared_statement != nullptr ||
-                               (builder_.snapshot().has_binary_log && !session.omits_binary_log);
+    if (positions.empty() || !IsCopiedInTimeZone()) return;
     for (const uint32_t position : positions) {
-      if (is_replicated || !IdentifiesRows(old_, position, old_graph_))
+      if (IsReplicated() || !IdentifiesRows(old_, position, old_graph_))
         recomputed_ids_.insert(old_.columns[position].id);
     }
   }
@@ -719,7 +824,7 @@ class Alteration {
   // Decides where the values of each column come from. A converted column gets a new id.
   Status PlanColumnData() {
     const DependencyGraph graph(table_);
-    const bool is_copied_by_mysql = IsCopiedByMysql();
+    const bool is_copied_by_mysql = IsCopiedByMysql(table_);
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
       Column& column = table_.columns[position];
       if (column.IsGenerated()) continue;

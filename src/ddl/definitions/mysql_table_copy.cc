@@ -5,12 +5,14 @@
 #include <initializer_list>
 #include <optional>
 
+#include "binder/zoned_column.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/dependency_graph.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/names.h"
-#include "expression/settings_dependence.h"
+#include "sql/formatter.h"
 #include "types/migrations/legacy_collations.h"
+#include "types/utf8.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -280,12 +282,26 @@ bool HaveSameParts(const Table& table, const Index& index, const Table& other_ta
       });
 }
 
-bool DependsOnTimeZone(const Column& column, const expression::Expression& value) {
-  // The assignment to the column is a conversion too.
-  const DataType& type = value.type();
-  return MayUseTimeZone(value) ||
-         (type.id == TypeId::kTimestamp) != (column.type.id == TypeId::kTimestamp) ||
-         (column.type.IsTemporal() && !type.IsTemporal());
+bool MayComputeWithTimeZone(const Table& table, const Column& column) {
+  const auto value = BindStoredExpression(column.default_expression.value_or(""), table);
+  if (value.ok() && (*value)->HasAny(expression::kUsesColumns) &&
+      binder::DependsOnTimeZone(column, **value)) {
+    return true;
+  }
+  const std::string text = ToLowerAscii(column.default_expression.value_or(""));
+  return column.type.id == TypeId::kTimestamp || text.find("unix") != std::string::npos ||
+         std::ranges::any_of(table.columns, [&](const Column& input) {
+           return input.type.id == TypeId::kTimestamp &&
+                  text.find(ToLowerAscii(sql::QuoteIdentifier(input.name))) != std::string::npos;
+         });
+}
+
+bool MayConvertWithTimeZone(const DataType& old_type, const DataType& type) {
+  // A text can have a UTC offset.
+  const bool parses_time =
+      type.IsTemporal() && (old_type.IsString() || old_type.id == TypeId::kJson);
+  return (old_type.id == TypeId::kTime && type.HasDate()) || parses_time ||
+         (old_type.id == TypeId::kTimestamp) != (type.id == TypeId::kTimestamp);
 }
 
 std::vector<uint32_t> ListZonedStoredColumns(const Table& table) {
@@ -297,7 +313,7 @@ std::vector<uint32_t> ListZonedStoredColumns(const Table& table) {
     if (!column.IsGenerated() || column.is_hidden) continue;
     const auto value = BindStoredExpression(*column.default_expression, table);
     is_zoned[position] =
-        (value.ok() && DependsOnTimeZone(column, **value)) ||
+        (value.ok() && binder::DependsOnTimeZone(column, **value)) ||
         std::ranges::any_of(graph.GetColumns({TableElement::Kind::kColumn, position}),
                             [&](uint32_t input) -> bool { return is_zoned[input]; });
     if (is_zoned[position] && !column.IsVirtual()) positions.push_back(position);

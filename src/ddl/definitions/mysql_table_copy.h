@@ -6,15 +6,16 @@
 #include <vector>
 
 #include "catalog/table.h"
-#include "expression/expression.h"
 #include "sql/ast_ddl.h"
 
 // If an ALTER TABLE of MySQL 8.4 copies the rows, it computes all STORED columns again, in the time
 // zone of its session. Twinleaf does the same, so that a source and its replica keep equal rows.
 namespace twinleaf::ddl {
 
-// `value` is the bound expression of the generated `column`.
-bool DependsOnTimeZone(const catalog::Column& column, const expression::Expression& value);
+// A logged ALTER TABLE has the time zone of its session if one of these holds for a column that it
+// computes or converts. `column` of `table` is generated, or has an expression as its default.
+bool MayComputeWithTimeZone(const catalog::Table& table, const catalog::Column& column);
+bool MayConvertWithTimeZone(const DataType& old_type, const DataType& type);
 
 // Returns the positions of the visible STORED columns whose values depend on the time zone.
 std::vector<uint32_t> ListZonedStoredColumns(const catalog::Table& table);
