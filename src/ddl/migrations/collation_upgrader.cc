@@ -52,8 +52,10 @@ std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
     return {fmt::format("{}{}/generated_foreign_keys", kUpgradeFailurePrefix, upgrade.table->id)};
   if (upgrade.replaced_keys == ReplacedKeys::kPrimaryAndShard)
     return {fmt::format("{}{}/generated_keys", kUpgradeFailurePrefix, upgrade.table->id)};
-  if (upgrade.computes_generated_values)
+  if (upgrade.replaced_keys == ReplacedKeys::kUniqueAndChecks)
     return {fmt::format("{}{}/generated_values", kUpgradeFailurePrefix, upgrade.table->id)};
+  if (upgrade.computes_generated_values)
+    return {fmt::format("{}{}/unconstrained_values", kUpgradeFailurePrefix, upgrade.table->id)};
   if (upgrade.positions.empty())
     return {fmt::format("{}{}/indexes", kUpgradeFailurePrefix, upgrade.table->id)};
   std::vector<std::string> keys;
@@ -65,7 +67,7 @@ std::vector<std::string> ListFailureKeys(const CollationUpgrade& upgrade) {
 
 // Returns the jobs that can correct the generated values of `table`. Each runs only if the earlier
 // ones have failed: new keys move all rows, so the first job just checks them, and they can
-// collide or lack a parent, so the last ones keep them.
+// violate a constraint, so the last ones keep them.
 std::vector<CollationUpgrade> ListGeneratedValueAttempts(const catalog::TablePointer& table,
                                                          const catalog::Catalog& catalog) {
   const auto make_upgrade = [&](ReplacedKeys keys) {
@@ -77,7 +79,8 @@ std::vector<CollationUpgrade> ListGeneratedValueAttempts(const catalog::TablePoi
                             .computes_generated_values = true,
                             .replaced_keys = keys};
   };
-  const CollationUpgrade without_keys = make_upgrade(ReplacedKeys::kNone);
+  const CollationUpgrade without_constraints = make_upgrade(ReplacedKeys::kNone);
+  const CollationUpgrade without_keys = make_upgrade(ReplacedKeys::kUniqueAndChecks);
   const CollationUpgrade with_keys = make_upgrade(ReplacedKeys::kPrimaryAndShard);
   const CollationUpgrade with_foreign_keys = make_upgrade(ReplacedKeys::kForeign);
   CollationUpgrade with_check = without_keys;
@@ -87,7 +90,8 @@ std::vector<CollationUpgrade> ListGeneratedValueAttempts(const catalog::TablePoi
   if (!with_check.checked_positions.empty()) attempts.push_back(with_check);
   if (with_foreign_keys.positions != with_keys.positions) attempts.push_back(with_foreign_keys);
   if (with_keys.positions != without_keys.positions) attempts.push_back(with_keys);
-  if (!without_keys.positions.empty()) attempts.push_back(without_keys);
+  if (without_keys.positions != without_constraints.positions) attempts.push_back(without_keys);
+  if (!without_constraints.positions.empty()) attempts.push_back(without_constraints);
   return attempts;
 }
 

@@ -11,12 +11,13 @@
 // generated values than INSERT does.
 namespace twinleaf::ddl {
 
-// The keys whose generated columns a job replaces. Each value includes the previous one.
-enum class ReplacedKeys : uint8_t { kNone, kPrimaryAndShard, kForeign };
+// The keys and checks whose generated columns a job replaces. Each value includes the previous one.
+enum class ReplacedKeys : uint8_t { kNone, kUniqueAndChecks, kPrimaryAndShard, kForeign };
 
 // Returns the positions of the generated columns of `table` that the upgrade computes again, in
-// descending order. It omits those that a foreign key references, those of other keys than `keys`,
-// those that depend on the settings or the date of the row's writer, and the inputs of all these.
+// descending order. It omits those that a foreign key references and their children, those of other
+// keys than `keys`, those that depend on the settings or the date of the row's writer, and the
+// inputs of all these.
 std::vector<uint32_t> ListLegacyGeneratedColumns(const catalog::Table& table,
                                                  const catalog::Catalog& catalog,
                                                  ReplacedKeys keys);

@@ -14,6 +14,7 @@
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
 #include "execution/views/view_log.h"
+#include "execution/write/transitional_columns.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -142,6 +143,15 @@ Mutation MakeRead(std::string_view key, LockMode mode,
   return {mode == LockMode::kShared ? Kind::kShareAndGet : Kind::kLockAndGet, key, {}, retention};
 }
 
+// Returns whether the job UPGRADE GENERATED VALUES has already published the successor of the index
+// of `codec`. The former index has wrong keys, which can equal the correct keys of other rows.
+bool IsReplacedByUpgrade(const IndexCodec& codec) {
+  const catalog::Table& table = codec.table();
+  return codec.index().state != catalog::SchemaState::kPublic &&
+         table.has_current_generated_values && table.change_settings &&
+         table.change_settings->adjusts_invalid_values;
+}
+
 }  // namespace
 
 Status Constraint::MakeViolationError(std::string_view entry_value) const {
@@ -152,6 +162,8 @@ Status Constraint::MakeViolationError(std::string_view entry_value) const {
   Row row;
   TL_RETURN_IF_ERROR(unique_index->DecodeValue(entry_value, &row));
   const std::string message = unique_index->FormatDuplicateMessage(row);
+  if (IsReplacedByUpgrade(*unique_index))
+    return MakeUnfinishedChangeError(unique_index->table(), message);
   return has_generated_value
              ? MakeRetryError(access::RetryReason::kGeneratedValueExists, "{}", message)
              : MakeErrorFromText(errors::kDuplicateEntry, message);

@@ -84,9 +84,10 @@ class RollingUpgradeTest : public ClusterFixture {
 class UnfinalizedClusterTest : public ClusterFixture {
  protected:
   // Keeps the stored values of the table `t`, as MODIFY of release 0.4.0 could.
-  void ReplaceGeneration(uint32_t position, const std::string& expression) {
+  void ReplaceGeneration(uint32_t position, const std::string& expression,
+                         const std::string& table_name = "t") {
     const auto catalog = *catalog::Catalog::Decode(GetState().catalog());
-    catalog::Table table = *catalog->FindTable("shop", "t");
+    catalog::Table table = *catalog->FindTable("shop", table_name);
     table.columns[position].default_expression = expression;
     ++table.version;
     catalog::CatalogEditor editor(*catalog);
@@ -231,6 +232,22 @@ TEST_F(UnfinalizedClusterTest, FinalizationKeepsGeneratedKeysThatWouldCollide) {
   EXPECT_EQ(ListUpgradeJobStates(), "failed,failed,succeeded");
 }
 
+TEST_F(UnfinalizedClusterTest, FinalizationCorrectsOtherColumnsIfAConstraintWouldBeViolated) {
+  for (const char* constraint : {"UNIQUE KEY (code)", "CHECK (code = a)"}) {
+    SCOPED_TRACE(constraint);
+    StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+    Execute(fmt::format("CREATE TABLE t (a INT, code INT AS (a) STORED, b INT AS (a), KEY (b), {})",
+                        constraint));
+    Execute("INSERT INTO t (a) VALUES (1), (-1)");
+    ReplaceGeneration(1, "(abs(`a`))");
+    ReplaceGeneration(2, "((`a` + 1))");
+    Execute("FINALIZE UPGRADE");
+    cluster_->RunFor(30s);
+    EXPECT_EQ(Query("SELECT GROUP_CONCAT(code, ':', b ORDER BY a) FROM t"), "-1:0,1:2");
+    EXPECT_EQ(ListUpgradeJobStates(), "failed,succeeded");
+  }
+}
+
 TEST_F(UnfinalizedClusterTest, FinalizationMovesRowsWithAWrongGeneratedShardKey) {
   StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
   Execute("CREATE TABLE t (a INT, b INT AS (a), code INT AS (b) STORED, SHARD KEY (code))");
@@ -245,8 +262,8 @@ TEST_F(UnfinalizedClusterTest, FinalizationMovesRowsWithAWrongGeneratedShardKey)
   EXPECT_EQ(Query("SELECT total FROM v"), "12");
 }
 
-// The correct key of each row is the wrong key of the next one, so an update can get error 1062
-// while writers maintain both primary indexes.
+// The correct key of each row is the wrong key of the next one. Until the job has replaced the key,
+// that is a true duplicate.
 TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedKeysAgainDuringUpdates) {
   constexpr int kRowCount = 40;
   StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
@@ -271,6 +288,72 @@ TEST_F(UnfinalizedClusterTest, FinalizationComputesGeneratedKeysAgainDuringUpdat
   EXPECT_GT(update_count, 0);
   for (int a = 0; a < kRowCount; ++a)
     EXPECT_EQ(Query(fmt::format("SELECT a FROM t WHERE code = {}", a + 1)), std::to_string(a));
+}
+
+TEST_F(UnfinalizedClusterTest, AReplacedGeneratedPrimaryKeyCausesNoFalseDuplicate) {
+  constexpr int kRowCount = 40;
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (a INT, code INT AS (a) STORED PRIMARY KEY, b INT)");
+  for (int a = 0; a < kRowCount; ++a) Execute(fmt::format("INSERT INTO t (a) VALUES ({})", a));
+  ReplaceGeneration(1, "((`a` + 1))");
+  const auto writer = Connect(1);
+  Execute("FINALIZE UPGRADE");
+  for (int round = 0; writer->Query("SELECT MIN(code) FROM t") != "1"; ++round)
+    ASSERT_LT(round, 100000);
+  for (int a = 0; a < kRowCount; a += 2) {
+    EXPECT_THAT(writer->Query(fmt::format("UPDATE t SET b = 1 WHERE a = {}", a)),
+                testing::AnyOf("OK 1", testing::StartsWith("ERROR 1213")));
+  }
+}
+
+TEST_F(UnfinalizedClusterTest, AReplacedGeneratedUniqueKeyCausesNoFalseDuplicate) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (a INT PRIMARY KEY, code INT AS (a) STORED UNIQUE, b INT)");
+  Execute("INSERT INTO t (a) VALUES (1), (2)");
+  ReplaceGeneration(1, "((`a` + 1))");
+  const std::array writers = {Connect(1), Connect(1)};
+  const auto replace_transaction = [&](int round) {
+    writers[round % 2]->Query("BEGIN");
+    writers[round % 2]->Query(fmt::format("INSERT INTO t (a) VALUES ({})", 10 + round));
+    writers[1 - round % 2]->Query("COMMIT");
+    cluster_->RunFor(100ms);
+  };
+  replace_transaction(0);
+  Execute("FINALIZE UPGRADE");
+  // Each transaction stops the job at its next version, so it stays at the publication.
+  for (int round = 1; Query("SELECT code FROM t WHERE a = 1") != "2"; ++round) {
+    ASSERT_LT(round, 1000);
+    replace_transaction(round);
+  }
+  const std::string update = "UPDATE t SET b = 1 WHERE a = 1";
+  EXPECT_THAT(Query(update), testing::StartsWith("ERROR 1213"));
+  for (const auto& writer : writers) writer->Query("COMMIT");
+  cluster_->RunFor(20s);
+  Execute(update);
+  EXPECT_THAT(Query("INSERT INTO t (a) VALUES (2)"), testing::StartsWith("ERROR 1062"));
+}
+
+TEST_F(UnfinalizedClusterTest, FinalizationKeepsTheChildrenOfAGeneratedColumnWithTheirParents) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kSafetyFixes - 1});
+  Execute("CREATE TABLE t (id INT, code INT AS (id) STORED UNIQUE)");
+  Execute("CREATE TABLE middle (code INT UNIQUE, FOREIGN KEY (code) REFERENCES t (code))");
+  Execute("INSERT INTO t (id) VALUES (1), (2)");
+  Execute("INSERT INTO middle VALUES (1), (2)");
+  for (const std::string parent : {"t", "middle"}) {
+    Execute(
+        fmt::format("CREATE TABLE {0}_child (parent_id INT, code INT AS (parent_id) STORED, "
+                    "FOREIGN KEY (code) REFERENCES {0} (code) ON DELETE CASCADE)",
+                    parent));
+    Execute(fmt::format("INSERT INTO {}_child (parent_id) VALUES (1)", parent));
+    ReplaceGeneration(1, "((`parent_id` + 1))", parent + "_child");
+  }
+  ReplaceGeneration(1, "((`id` + 1))");
+  Execute("FINALIZE UPGRADE");
+  cluster_->RunFor(60s);
+  Execute("DELETE FROM middle WHERE code = 2");
+  Execute("DELETE FROM t WHERE id = 2");
+  EXPECT_EQ(Query("SELECT t.id FROM t JOIN t_child USING (code)"), "1");
+  EXPECT_EQ(Query("SELECT t.id FROM t JOIN middle_child USING (code)"), "1");
 }
 
 TEST_F(UnfinalizedClusterTest, FinalizationComputesAGeneratedForeignKeyAgainDuringWrites) {

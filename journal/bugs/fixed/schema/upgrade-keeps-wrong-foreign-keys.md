@@ -8,7 +8,8 @@
 
 **Fix.** The [check of generated keys](upgrade-keeps-wrong-generated-keys.md) includes these columns. If it fails, a job computes them again, and
 replaces their foreign keys as `DROP FOREIGN KEY` with `ADD FOREIGN KEY` does, so that it validates every new value. If one lacks a parent, the
-further jobs correct the other columns. [Referenced columns](../../open/some-generated-values-stay-wrong.md) are still omitted.
+further jobs correct the other columns. [Referenced columns](../../open/some-generated-values-stay-wrong.md) are still omitted, and so are
+[their children](upgrade-gives-child-another-parent.md).
 
 **Cost.** One more scan of each table with such a column. While the job runs, a write needs a parent for both values of its row.
 

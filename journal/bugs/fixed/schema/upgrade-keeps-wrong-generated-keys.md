@@ -10,7 +10,7 @@
 `MODIFY` of a key column does. If the new keys collide, a third one computes only the other columns.
 
 **Cost.** One more scan of each table with a generated key. A table with a wrong key is rewritten twice. While its primary indexes are
-switched, a write gets error 1062 if its row's correct key is the wrong key of another row.
+switched, a write gets [error 1213](upgrade-reports-false-duplicate.md) if its row's correct key is the wrong key of another row.
 
 **Tests.** `FinalizationComputesGeneratedKeysAgainDuringUpdates`, `FinalizationMovesRowsWithAWrongGeneratedShardKey`,
 `FinalizationOnlyChecksCorrectGeneratedKeys` and `FinalizationKeepsGeneratedKeysThatWouldCollide`.
