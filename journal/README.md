@@ -674,15 +674,18 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Before FINALIZE UPGRADE, TRUNCATE spread the loss of a pair to a whole table](bugs/fixed/schema/unfinalized-cutover-awaits-lost-pair.md)
 - [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
 - [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
+- [The upgrade gave a child another parent, whose deletion then deleted the child](bugs/fixed/schema/upgrade-gives-child-another-parent.md)
 - [The job that computes generated values again refused valid rows](bugs/fixed/schema/upgrade-job-refuses-adjusted-values.md)
 - [The upgrade of generated values failed on a negative difference of unsigned columns](bugs/fixed/schema/upgrade-job-refuses-negative-difference.md)
 - [Wrong generated values of release 0.4.0 stayed in the referencing columns of foreign keys](bugs/fixed/schema/upgrade-keeps-wrong-foreign-keys.md)
 - [Wrong generated values of release 0.4.0 stayed in primary and shard keys](bugs/fixed/schema/upgrade-keeps-wrong-generated-keys.md)
 - [Wrong generated values of release 0.4.0 survived the upgrade](bugs/fixed/schema/upgrade-keeps-wrong-generated-values.md)
 - [The upgrade replaced generated values that have the date of their write](bugs/fixed/schema/upgrade-replaces-date-of-writer.md)
+- [Writes got a false error 1062 at the end of `UPGRADE GENERATED VALUES`](bugs/fixed/schema/upgrade-reports-false-duplicate.md)
 - [A filter on a literal of an upgraded view got error 1267](bugs/fixed/schema/upgraded-view-collation.md)
 - [Definitions refused some expressions that MySQL accepts](bugs/fixed/schema/valid-expressions-refused-in-definitions.md)
 - [ADD COLUMN changed the rows of existing views](bugs/fixed/schema/view-rebinding.md)
+- [One violated constraint kept all wrong generated values of its table](bugs/fixed/schema/violated-constraint-keeps-other-generated-values.md)
 
 ## Fixed bugs: sql
 
