@@ -511,6 +511,7 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Fixed bugs: replication
 
 - [An added default that reads a column gave a replica other values](bugs/fixed/replication/added-default-differs-on-replica.md)
+- [An added TIMESTAMP column had another instant of the repeated hour in MySQL](bugs/fixed/replication/added-default-in-repeated-hour.md)
 - [REMOVE LEAF or a recent upgrade made the binary log unreadable](bugs/fixed/replication/binary-log-gap-ends-later-positions.md)
 - [The binary log omitted the values that a schema change computes](bugs/fixed/replication/binary-log-omits-computed-values.md)
 - [The binary log omitted the rows of RESTORE TABLE](bugs/fixed/replication/binary-log-omits-restored-table.md)

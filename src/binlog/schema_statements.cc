@@ -333,15 +333,21 @@ class TableAlteration {
     const bool can_read_clock = (column.HasExpressionDefault() && column.type.IsTemporal()) ||
                                 introspection::DescribeDefault(column, {}).kind ==
                                     introspection::DefaultDescription::Kind::kCurrentTime;
-    if (column.initial_value.empty() || !can_read_clock) return FormatColumn(column, time_zone_);
-    last.push_back("MODIFY COLUMN " + FormatColumn(column, time_zone_));
+    if (column.initial_value.empty()) return FormatColumn(column, time_zone_);
     Value value;
     ByteReader reader(column.initial_value);
     ReadValue(reader, &value);
+    // Only a text with an offset can name the second instant of a repeated time.
+    const bool needs_offset = value.kind() == ValueKind::kTimestamp &&
+                              !value.GetDateTime().HasZeroPart() &&
+                              !time_zone_.IsUnique(time_zone_.ConvertToLocal(value.GetDateTime()));
+    if (!can_read_clock && !needs_offset) return FormatColumn(column, time_zone_);
+    last.push_back("MODIFY COLUMN " + FormatColumn(column, time_zone_));
     const bool is_nullable = column.type.nullable || syntax_ == Syntax::kRelease040;
     return fmt::format("{} {} {} DEFAULT '{}'", QuoteIdentifier(column.name),
                        FormatType(column.type), is_nullable ? "NULL" : "NOT NULL",
-                       FormatValue(value, column.type, time_zone_));
+                       needs_offset ? FormatValue(value, column.type, {}) + "+00:00"
+                                    : FormatValue(value, column.type, time_zone_));
   }
 
   const Table& old_;

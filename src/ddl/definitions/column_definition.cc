@@ -150,7 +150,10 @@ StatusOr<std::optional<std::string>> ComputeInitialValue(
     value = *timestamp;
   } else if (column.default_expression.has_value()) {
     TL_ASSIGN_OR_RETURN(auto bound, BindStoredExpression(*column.default_expression, table));
-    TL_ASSIGN_OR_RETURN(bound, expression::MakeAutomaticValue(bound, column.type));
+    // As in MySQL, the expression (NOW()) gives the first instant of a repeated time.
+    if (!column.HasExpressionDefault()) {
+      TL_ASSIGN_OR_RETURN(bound, expression::MakeAutomaticValue(bound, column.type));
+    }
     if (bound->HasAny(expression::kVolatile | expression::kUsesColumns)) return std::nullopt;
     // A long evaluation would block the event loop here. A job's does not.
     if (HasErrorCode(EvaluateIfShort(*bound, evaluation, &value), errors::kInterrupted))

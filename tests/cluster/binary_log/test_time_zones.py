@@ -88,6 +88,31 @@ def test_other_logged_changes_keep_a_repeated_time(connection, database, replica
         assert_equal_rows(connection, replica, database)
 
 
+def add_columns_during_repeated_hour(server, database):
+    run_statements(server, "CREATE TABLE t (at TIMESTAMP)", "INSERT INTO t VALUES ('2020-01-01')")
+    for index, default in enumerate(["(NOW())", "NOW()", f"'{SECOND_INSTANT}+00:00'"]):
+        # Each statement has its own table, because a later copy would move the added value.
+        query(server, f"CREATE TABLE t{index} SELECT * FROM t")
+        run_with_setting(
+            server,
+            f"timestamp = UNIX_TIMESTAMP('{SECOND_INSTANT}+00:00'), {BERLIN}",
+            f"ALTER TABLE {database}.t{index} ADD added TIMESTAMP DEFAULT {default},"
+            " ADD day DATE AS (DATE(at)) STORED",
+        )
+
+
+def test_replica_gets_the_instant_of_an_added_default(connection, database, replica):
+    add_columns_during_repeated_hour(connection, database)
+    wait_for_replica(replica, connection)
+    assert_equal_rows(connection, replica, database)
+
+
+def test_channel_gets_the_instant_of_an_added_default(source, connection, database):
+    add_columns_during_repeated_hour(source, database)
+    wait_for_replica(connection, source)
+    assert_equal_rows(source, connection, database)
+
+
 def check_channel_stops_at_repeated_time(source, connection, database, setting):
     setting += ", sql_mode = 'STRICT_ALL_TABLES'"
     for change in ["ADD KEY (paid)", "ADD note TEXT", "MODIFY amount TEXT"]:
