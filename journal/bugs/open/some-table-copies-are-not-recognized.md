@@ -10,6 +10,8 @@ and the others follow from the code:
 - The table has had a full-text index, whose hidden column remains.
 - A channel's source converts a MyISAM table to InnoDB, or runs `OPTIMIZE TABLE` on a table with a full-text index.
 
+By the code, such a copy also escapes [the check for repeated times](../fixed/replication/table-copy-moves-repeated-time.md).
+
 **Cause.** MySQL's choice depends on a state that neither the definition nor the binary log has. A logged time zone does not prove a
 copy: MySQL also logs it for any change of a table with a `TIMESTAMP` or `NOW()` default. Logging `ALGORITHM=INSTANT` would stop replicas
 whose values stay equal.
