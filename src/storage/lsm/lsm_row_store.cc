@@ -55,7 +55,8 @@ class LsmRowStore final : public CheckpointingRowStore {
             /*write_mutations=*/[] { return OkStatus(); }, environment, sizes.row_cache_size),
         ingester_(tree_.get(), environment.loop),
         file_reader_(environment.loop),
-        flush_timer_(environment.loop) {}
+        flush_timer_(environment.loop),
+        deletion_timer_(environment.loop) {}
 
   ~LsmRowStore() override { tree_->Stop(); }
 
@@ -165,7 +166,8 @@ class LsmRowStore final : public CheckpointingRowStore {
       case Mutation::Kind::kDelete:
         tree_->DeleteRow(key_);
         // No other writes fill the memtable then, and only flushed deletions free space.
-        if (!flush_timer_.is_pending() && IsDiskReserveLow()) ScheduleFlush(kLowReserveFlushDelay);
+        if (!deletion_timer_.is_pending() && IsDiskReserveLow()) ScheduleDeletionFlush();
+        if (deletion_timer_.is_pending()) ++deletion_count_;
         break;
       case Mutation::Kind::kAppend:
       case Mutation::Kind::kMoveToRow:
@@ -194,6 +196,19 @@ class LsmRowStore final : public CheckpointingRowStore {
     if (flush_timer_.is_pending() && flush_time_ <= time) return;
     flush_time_ = time;
     flush_timer_.Start(delay, [this] { tree_->SealLayer(); });
+  }
+
+  // Each flush adds a run to level 0, whose merge may not fit on the disk. While that merge is due,
+  // each further flush needs several times more deletions, so that the runs stall no writes.
+  void ScheduleDeletionFlush() {
+    constexpr uint64_t kGrowthFactor = 8;
+    deletion_timer_.Start(kLowReserveFlushDelay, [this] {
+      const bool is_merge_due = tree_->compactor().level0_run_count() >= kLevel0TriggerCount;
+      if (is_merge_due && deletion_count_ < min_deletion_count_) return ScheduleDeletionFlush();
+      min_deletion_count_ = is_merge_due ? kGrowthFactor * min_deletion_count_ : 1;
+      deletion_count_ = 0;
+      tree_->SealLayer();
+    });
   }
 
   void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
@@ -233,6 +248,9 @@ class LsmRowStore final : public CheckpointingRowStore {
   std::set<PartitionId> uninstalled_partitions_;  // A loader has been created for each.
   io::Timer flush_timer_;
   MonotonicTime flush_time_;
+  io::Timer deletion_timer_;
+  uint64_t deletion_count_ = 0;      // Those that wait for `deletion_timer_`.
+  uint64_t min_deletion_count_ = 1;  // For the next flush by that timer.
   mutable FreeSpaceChecker space_checker_;
   mutable FreeSpaceChecker reserve_checker_;
 };

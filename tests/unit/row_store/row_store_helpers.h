@@ -82,6 +82,16 @@ class ManualLoop final : public io::EventLoop {
     for (Task& task : tasks) task();
   }
 
+  bool has_timers() const { return !timers_.empty(); }
+
+  // Runs the pending timers at once, whatever their delay.
+  void ExpireTimers() {
+    for (const TimerId last_id = last_timer_id_;
+         !timers_.empty() && timers_.begin()->first <= last_id;) {
+      timers_.extract(timers_.begin()).mapped().second();
+    }
+  }
+
   // Returns whether `condition` holds within a minute.
   bool RunUntil(absl::FunctionRef<bool()> condition) {
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);

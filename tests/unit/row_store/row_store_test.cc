@@ -21,8 +21,10 @@
 #include "base/errors.h"
 #include "io/linux/linux_runtime.h"
 #include "io/linux/table_descriptors.h"
+#include "storage/lsm/lsm_row_store.h"
 #include "storage/rocksdb/table_files.h"
 #include "storage/write_batch.h"
+#include "tests/support/simulated_io/memory_table_disk.h"
 #include "tests/unit/row_store/row_store_helpers.h"
 
 static std::atomic<bool> is_disk_unreadable = false;
@@ -557,6 +559,50 @@ TEST_P(RowStoreTest, OpenTableFilesReleaseTheirDescriptorsForALargerReserve) {
         return std::filesystem::read_symlink(link, error).extension() == ".sst";
       });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(descriptor_count, 0), "descriptor_count");
+}
+
+class LowReserveLsmStoreTest : public RowStoreFixture {
+ protected:
+  StorageEngine GetEngine() const override { return StorageEngine::kLsm; }
+
+  // The rows are so small that no merge of a few deletions may use the reserve.
+  void SetUp() override {
+    RowStoreFixture::SetUp();
+    store.reset();
+    environment.disk = &disk;
+    store = LsmStoreFactory(&disk, 32 << 20, 1).OpenStore(directory, environment).value();
+    for (int i = 0; i < 5000; ++i) Apply(1, MakePut(std::to_string(i), ""));
+    Checkpoint();
+    empty_size = store->GetFlushSpace().unflushed_size;
+    disk.SetFreeSize(8 << 20);
+    ASSERT_TRUE(store->IsDiskReserveLow());
+  }
+
+  // Also writes a larger row, as for the log of a view. Waits for the flush, unless it is deferred.
+  void DeleteRowAndExpireTimers(int index) {
+    std::string batch = MakeLargeRows(fmt::format("log{}-", index), 1);
+    AppendMutation({Mutation::Kind::kDelete, std::to_string(index), ""}, &batch);
+    Apply(1, batch);
+    loop.ExpireTimers();
+    if (loop.has_timers()) return;
+    ASSERT_TRUE(loop.RunUntil([&] { return store->GetFlushSpace().unflushed_size == empty_size; }));
+  }
+
+  simulated_io::MemoryTableDisk disk;
+  uint64_t empty_size = 0;  // The unflushed size after a checkpoint.
+};
+
+TEST_F(LowReserveLsmStoreTest, DeletionIsFlushedWithoutALaterWrite) {
+  const uint64_t original_size = store->GetStoredSize();
+  DeleteRowAndExpireTimers(0);
+  EXPECT_GT(store->GetStoredSize(), original_size);
+}
+
+TEST_F(LowReserveLsmStoreTest, OccasionalDeletionsDoNotFillLevel0) {
+  for (int i = 0; i < 100; ++i) ASSERT_NO_FATAL_FAILURE(DeleteRowAndExpireTimers(i));
+  Checkpoint();
+  EXPECT_FALSE(store->IsWriteStalled());
+  EXPECT_EQ(ReadRows(*store, 1).size(), 5000);
 }
 
 TEST_P(RowStoreTest, DeletedRangeFreesItsFilesWithoutALaterWrite) {

@@ -16,4 +16,4 @@ next level. Each further failure selects another candidate. While half of the re
 **Limits.** See the [remaining bug](../../open/deletions-lack-room-for-merge.md).
 
 **Test.** `FullLsmTreeTest.DeletedRowsAreReclaimedWithoutRoomForAWholeMerge`. The model tests of the row store also passed with six seeds
-in a build that merged only in parts. Only the finder's scripts, which need small disks, cover the early flush.
+in a build that merged only in parts. `LowReserveLsmStoreTest` covers the early flush.
