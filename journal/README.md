@@ -120,7 +120,9 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Open bugs
 
 - [The archive's storage delays recoveries and key changes (open)](bugs/open/archive-delays-recovery-and-key-changes.md)
+- [Damage in a large base copy is found late (open)](bugs/open/base-copy-damage-found-late.md)
 - [A missing record ends the binary log for new snapshots too (open)](bugs/open/binary-log-cannot-skip-a-gap.md)
+- [The binary log loads some large values whole (open)](bugs/open/binary-log-converts-indivisible-values.md)
 - [A catalog that is already too large exceeds the memory limit (open)](bugs/open/catalog-exceeds-memory-limit.md)
 - [A channel computes virtual values in UTC (open)](bugs/open/channel-computes-virtual-values-in-utc.md)
 - [A channel misses some differences between its tables and the source's (open)](bugs/open/channel-misses-differences-of-tables.md)
@@ -205,6 +207,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Two clusters could both activate one archive location](bugs/fixed/archive/two-clusters-share-archive.md)
 - [RESTORE ... UNTIL failed for the unknown outcome of any schema change](bugs/fixed/archive/unknown-outcome-fails-restore.md)
 - [A remount of the archive's directory lost objects](bugs/fixed/archive/unmounted-directory.md)
+- [A base copy that MinIO had damaged was not replaced](bugs/fixed/archive/unreadable-base-copy.md)
 - [RESTORE ... UNTIL omitted a schema change from an outage of the store](bugs/fixed/archive/until-omits-schema-change.md)
 - [The verification of archived objects used uncharged memory](bugs/fixed/archive/verification-holds-whole-sections.md)
 - [One wrong clock changed the archive's end in a cluster with two failure domains](bugs/fixed/archive/wrong-clock-in-two-failure-domains.md)
@@ -869,6 +872,7 @@ describes the code at the time of writing, so its names and figures can be out o
 
 - [A leaf without room for a compaction exited, was not demoted, or was never readmitted](bugs/fixed/storage/compaction-without-space.md)
 - [A leaf whose compaction met a damaged block stayed degraded](bugs/fixed/storage/damaged-leaf-never-rebuilt.md)
+- [Occasional deletions stalled the store of a nearly full leaf](bugs/fixed/storage/deletion-flushes-fill-level-0.md)
 - [DELETE freed no space on a nearly full pair](bugs/fixed/storage/deletions-free-no-space.md)
 - [DELETE on a nearly full pair stopped both leaves](bugs/fixed/storage/deletions-stop-full-pair.md)
 - [The disk reserve stopped leaves, and kept deleted rows](bugs/fixed/storage/disk-reserve-blocks-recovery.md)

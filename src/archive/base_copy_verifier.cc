@@ -7,6 +7,12 @@
 #include <utility>
 
 namespace twinleaf::archive {
+namespace {
+
+// Some storage reports damage only as a failed read. An outage rarely spares the listing this long.
+constexpr int kMaxFailedReadCount = 3;
+
+}  // namespace
 
 StatusOr<bool> BaseCopyVerifier::VerifyNextBlocks(const ArchiveFiles& files, uint64_t cluster_id,
                                                   std::span<const PartitionId> partitions,
@@ -18,6 +24,7 @@ StatusOr<bool> BaseCopyVerifier::VerifyNextBlocks(const ArchiveFiles& files, uin
   std::map<PartitionId, std::string> errors;
   uint64_t byte_count = 0;
   Status read_status;
+  PartitionId last_read_id = 0;
   const size_t copy_count = std::min(limits.object_count, latest_copies_.size());
   for (size_t i = 0; i < copy_count && byte_count < limits.byte_count && read_status.ok(); ++i) {
     auto entry = latest_copies_.lower_bound(next_partition_);
@@ -25,15 +32,19 @@ StatusOr<bool> BaseCopyVerifier::VerifyNextBlocks(const ArchiveFiles& files, uin
     LatestCopy& latest = entry->second;
     next_partition_ = entry->first + 1;
     if (latest.is_lost) continue;
+    last_read_id = entry->first;
+    const uint64_t start_offset = latest.offset;
     read_status.Update(files.location().RunOnWorker([&](io::Disk&) {
       const StatusOr<uint64_t> size = VerifyBaseCopy(files.location(), latest.copy,
                                                      limits.byte_count - byte_count, latest.offset);
       byte_count += size.value_or(0);
-      // Other errors, such as a timeout, say nothing about the file.
+      // Other errors, such as a timeout, count only if they repeat.
       if (!IsLostObjectError(size.status())) return size.status();
       errors[entry->first] = GetMessage(size.status());
       return OkStatus();
     }));
+    if (read_status.ok()) latest.follows_unreadable_copy = false;
+    if (read_status.ok() || latest.offset != start_offset) latest.failed_read_count = 0;
   }
   // The listing follows the reads, because a renewal deletes earlier copies.
   TL_ASSIGN_OR_RETURN(const auto copies, ListBaseCopies(files.location()));
@@ -45,10 +56,16 @@ StatusOr<bool> BaseCopyVerifier::VerifyNextBlocks(const ArchiveFiles& files, uin
     const auto known = latest_copies_.find(id);
     const bool is_listed = listed != copies.end();
     if (is_listed && (known == latest_copies_.end() || listed->second > known->second.copy)) {
-      latest_copies_[id] = {listed->second};
+      const bool is_unreadable =
+          known != latest_copies_.end() && known->second.failed_read_count >= kMaxFailedReadCount;
+      latest_copies_[id] = {.copy = listed->second, .follows_unreadable_copy = is_unreadable};
       continue;
     }
     if (known == latest_copies_.end()) continue;
+    if (!read_status.ok() && id == last_read_id && !known->second.follows_unreadable_copy &&
+        ++known->second.failed_read_count >= kMaxFailedReadCount) {
+      errors[id] = GetMessage(read_status);
+    }
     if (!is_listed || listed->second != known->second.copy) errors[id] = "it is absent";
     if (!errors.contains(id) || std::exchange(known->second.is_lost, true)) continue;
     spdlog::error("log archive '{}' has lost the base copy of partition {}, which is renewed: {}",

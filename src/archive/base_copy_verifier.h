@@ -27,7 +27,10 @@ class BaseCopyVerifier {
  private:
   struct LatestCopy {
     BaseCopy copy;
-    uint64_t offset = 0;  // Of the next block to verify.
+    uint64_t offset = 0;        // Of the next block to verify.
+    int failed_read_count = 0;  // Consecutive ones at `offset`, while the storage was listed.
+    // Until its first successful read. If no copy can be read, renewing each would never end.
+    bool follows_unreadable_copy = false;
     bool is_lost = false;
   };
 

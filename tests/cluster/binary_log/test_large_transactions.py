@@ -13,6 +13,9 @@ from tests.cluster.binary_log.replica import (
     wait_for_replica,
 )
 from tests.cluster.harness import query
+from tests.known_bugs import assert_known_bug_fixed, known_bug
+
+LARGE_JSON_STRING = """CONCAT('"', REPEAT('a', 15000000), '"')"""
 
 
 def test_replica_gets_transactions_that_exceed_memory(start_cluster, mysql):
@@ -116,17 +119,27 @@ def test_readers_whose_cursors_are_dropped_get_the_same_events(start_cluster, tm
 
 
 @pytest.mark.parametrize(
-    "column_type", [pytest.param("LONGBLOB", id="bytes"), pytest.param("JSON", id="document")]
+    ("column_type", "value"),
+    [
+        pytest.param("LONGBLOB", LARGE_JSON_STRING, id="bytes"),
+        pytest.param("JSON", LARGE_JSON_STRING, id="document"),
+        pytest.param(
+            "JSON",
+            f"""CONCAT('{{"', REPEAT('k', 600000), '": ', {LARGE_JSON_STRING}, '}}')""",
+            id="long_key",
+            marks=known_bug("journal/bugs/open/binary-log-converts-indivisible-values.md"),
+        ),
+    ],
 )
 def test_large_row_keeps_an_aggregator_within_its_memory_limit(
-    start_cluster, tmp_path, column_type
+    start_cluster, tmp_path, column_type, value
 ):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="1GiB")
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE shop")
         query(connection, f"CREATE TABLE shop.t (id INT PRIMARY KEY, n INT, body {column_type})")
         query(connection, "INSERT INTO shop.t VALUES (1, 0, NULL)")
-        query(connection, """UPDATE shop.t SET body = CONCAT('"', REPEAT('a', 15000000), '"')""")
+        query(connection, f"UPDATE shop.t SET body = {value}")
         query(connection, "SET GLOBAL log_bin = ON")
         file_name, _, _ = get_position(connection)
         initial_memory = cluster.get_peak_memory("aggregator-0")
@@ -134,7 +147,7 @@ def test_large_row_keeps_an_aggregator_within_its_memory_limit(
     read_log(cluster.mysql_ports[0], file_name, "--raw", f"--result-file={tmp_path}/")
     assert (tmp_path / file_name).stat().st_size > 30_000_000
     growth = cluster.get_peak_memory("aggregator-0") - initial_memory
-    assert growth < 50 << 20, f"the peak has grown by {growth >> 20} MiB"
+    assert_known_bug_fixed(growth < 50 << 20, f"the peak has grown by {growth >> 20} MiB")
 
 
 def test_replica_gets_rows_with_large_values(cluster, connection, database, mysql):

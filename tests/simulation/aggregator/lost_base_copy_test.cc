@@ -1,5 +1,7 @@
 // The leaves replace a base copy that the storage has lost or damaged, and no other one.
 
+#include <gtest/gtest-spi.h>
+
 #include <string>
 #include <vector>
 
@@ -74,6 +76,27 @@ TEST_F(LostBaseCopyTest, DamageBeyondTheLimitOfOneCheckIsFound) {
   bucket_->disk().CorruptByte(path, GetFileSize(path) - 1);
   cluster_->RunFor(70s);
   EXPECT_EQ(ListArchiveFiles("/copy-").size(), 2);
+}
+
+// MinIO aborts the transfer of an object whose bytes fail its own checksum.
+TEST_F(LostBaseCopyTest, UnreadableCopyIsReplaced) {
+  const std::string path = StartPair();
+  const std::string name = path.substr(path.rfind('/'));
+  bucket_->SetRequestHandler([name](const std::string& request_path) {
+    return request_path.ends_with(name) ? MakeError(errors::kIo, "partial file") : OkStatus();
+  });
+  cluster_->RunFor(130s);
+  ASSERT_THAT(ListArchiveFiles("/copy-"), testing::UnorderedElementsAre(path, Ne(path)));
+  ExpectRestorablePair();
+}
+
+// An expected failure: journal/bugs/open/base-copy-damage-found-late.md.
+TEST_F(LostBaseCopyTest, DamageAtTheEndOfALargeCopyIsFoundByTheNextCheck) {
+  const std::string path = StartPair(/*row_count=*/200);
+  bucket_->disk().CorruptByte(path, GetFileSize(path) - 1);
+  cluster_->RunFor(40s);
+  const size_t copy_count = ListArchiveFiles("/copy-").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 2), "copy_count");
 }
 
 TEST_F(LostBaseCopyTest, OutageOfTheStorageReplacesNoCopy) {
