@@ -503,6 +503,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [After a crash of both leaves, the witness log was unusable](bugs/fixed/recovery/tail-prevents-takeover.md)
 - [Some log tails prevented a takeover after a crash of both leaves](bugs/fixed/recovery/tail-with-possible-effect-prevents-takeover.md)
 - [FORCE changed temporary tables without a report](bugs/fixed/recovery/temporary-tables-after-force.md)
+- [A test ran `FORCE` before the master knew of the partner](bugs/fixed/recovery/test-forces-before-partner-is-online.md)
 - [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
 - [An undo statement deleted the children of a parent whose key had changed](bugs/fixed/recovery/undo-cascades-to-children.md)
 - [An undo statement changed the decimal numbers of a JSON column](bugs/fixed/recovery/undo-changes-json-numbers.md)

@@ -302,6 +302,9 @@ def confirm_refused_disk(cause, partition_ids):
         contextlib.suppress(pymysql.OperationalError),
         pymysql.connect(host=HOST, port=ARCHIVE_PORT, user="root") as connection,
     ):
+        # FORCE uses the partner's log only once the master knows that the partner runs.
+        if any("offline" in leaf for leaf in query(connection, "SHOW LEAVES")):
+            return False
         if find_reported_partitions(connection, f"detail LIKE '%{cause}%'") == set(partition_ids):
             query(connection, "ATTACH LEAF 'leaf-0' FORCE")
             return True
