@@ -135,6 +135,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Row expiration resumes before a long interruption of a load has ended (open)](bugs/open/expiration-during-late-load.md)
 - [Row expiration pauses for longer than it must (open)](bugs/open/expiration-resumes-late.md)
 - [Nine fault scenarios failed on 240 nodes (partly open)](bugs/open/fault-scenarios-on-240-nodes.md)
+- [A new index cannot take the name of a foreign key's implicit index (open)](bugs/open/implicit-index-keeps-its-name.md)
 - [An aggregator that is isolated with a pair ignores later locks and account changes (open)](bugs/open/isolated-minority-ignores-locks.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Some digits that MySQL keeps in DOUBLE(M,D) are rounded (open)](bugs/open/kept-digits-are-rounded.md)
@@ -170,6 +171,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A table lock needs most of its arbiters to continue or to end (open)](bugs/open/table-lock-needs-arbiters.md)
 - [Open table files keep their descriptors when the cluster grows (open)](bugs/open/tables-keep-descriptors.md)
 - [A takeover needs all witnesses and a master (open)](bugs/open/takeover-needs-all-witnesses.md)
+- [A locking read that cannot spill can get error 1041 or 1197 instead of 1114 (open)](bugs/open/unspilled-locking-read-hides-full-disk.md)
 - [An unusable log archive stays set if its aggregator fails (open)](bugs/open/unusable-log-archive-stays-set.md)
 - [An operand that the result does not need can fail the statement (open)](bugs/open/unused-operand-causes-error.md)
 
@@ -342,6 +344,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A failed large statement kept its memory](bugs/fixed/limits/failed-statement-keeps-memory.md)
 - [Waiting transactions aborted both leaves](bugs/fixed/limits/fiber-limit.md)
 - [A search for a frequent word got error 1041](bugs/fixed/limits/frequent-word-exceeds-memory.md)
+- [Locking reads and schema jobs reported a full disk with undocumented errors](bugs/fixed/limits/full-disk-gives-other-errors.md)
 - [Loads and restores of a full-text index exceeded the memory limit](bugs/fixed/limits/fulltext-runs-exceeded-memory.md)
 - [One full-text search failed both leaves of a pair](bugs/fixed/limits/fulltext-search-blocked-the-event-loop.md)
 - [Writing or indexing a long text caused failovers](bugs/fixed/limits/fulltext-write-blocked-the-event-loop.md)

@@ -36,6 +36,15 @@ with point reads. No leaf was declared failed, no statement got an error, and th
 
 **Result: not reproduced.** The code without the fix did not run, so the cause stays probable.
 
+## `REMOVE LEAF` without a result or a warning
+
+An independent model-run test of 0.4.1 once waited 100 s for the removal of a pair, beside large transactions, a schema job and a fault of one node.
+
+Five runs removed a pair beside six clients with overlapping transactions of 12 MB, which stayed open for up to 0.5, 5, 9, 13 or 20 s. The first
+command returned after 4.6 s, and the others with their warning after 60.2 to 60.4 s. No client got an error, and the moves ended once the clients had stopped.
+
+**Result: not reproduced.** The 60 s start again at each change of a partition, so progress after the 40th second would explain the observation.
+
 ## Not attempted
 
 | Observation | State |

@@ -70,6 +70,13 @@ CASES = [
         "INSERT INTO t VALUES (1, 'Oak')",
         "CHECKSUM TABLE t",
     ),
+    make_case(
+        "index-with-name-of-implicit-index",
+        known_bug("journal/bugs/open/implicit-index-keeps-its-name.md"),
+        "CREATE TABLE parent (id INT PRIMARY KEY)",
+        "CREATE TABLE t (fk INT, CONSTRAINT fk1 FOREIGN KEY (fk) REFERENCES parent (id))",
+        "ALTER TABLE t ADD KEY fk1 (fk)",
+    ),
     *(
         make_case(
             name,

@@ -407,6 +407,9 @@ Status JobRunner::RunTaskSlice(Job& job) {
   const Status status = RunTask(resources_.environment, task, *job.mutable_cursors(),
                                 job.cursors_size(), checkpoint_time);
   TL_RETURN_IF_ERROR(task_failure);
+  // A job reports a full disk with one error code, whichever check finds it first.
+  if (HasErrorCode(status, errors::kTemporarySpaceFull))
+    return MakeError(errors::kIo, "No space left on device: {}", GetMessage(status));
   // A cancellation or another master is no failure of the job.
   return HasErrorCode(status, errors::kStaleSchema) ? OkStatus() : status;
 }

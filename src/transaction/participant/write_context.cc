@@ -410,6 +410,7 @@ Status WriteContext::FlushOutputIfFull() {
   }
   if (output_->size() > output_memory_.size() + kOutputReservationStep &&
       !output_memory_.TryResize(output_->size())) {
+    if (!spill_error_.ok()) return partition_.ReportReadError(spill_error_);
     return MakeMemoryError("The result of a locking read", output_->size());
   }
   // Doubling would hold two copies. Unused capacity is never touched, so it is not resident.

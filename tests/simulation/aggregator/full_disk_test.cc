@@ -52,6 +52,17 @@ TEST_F(FullDiskTest, SchemaChangeFailsBeforeItTakesTheReserve) {
   EXPECT_EQ(Query("SELECT * FROM t"), "1");
 }
 
+TEST_F(FullDiskTest, SchemaChangeFailsIfTheCommitOfABatchDoesNotFit) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a MEDIUMTEXT)");
+  Execute("INSERT INTO t VALUES (1, REPEAT('x', 3000000))");
+  for (simulation::SimulatedNode* leaf : cluster_->leaves())
+    leaf->disk().SetUnreservedSize(8 << 20);
+  EXPECT_THAT(Query("ALTER TABLE t ADD b MEDIUMTEXT AS (CONCAT(a, a)) STORED"),
+              testing::StartsWith("ERROR 1030: No space left on device"));
+  EXPECT_THAT(Query("SELECT b FROM t"), testing::StartsWith("ERROR 1054"));
+}
+
 TEST_F(FullDiskTest, LargeCommitsClaimTheirSpaceTogether) {
   StartSqlCluster({});
   Execute("CREATE TABLE t (id INT PRIMARY KEY, payload MEDIUMTEXT)");

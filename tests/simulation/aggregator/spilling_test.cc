@@ -224,6 +224,28 @@ TEST_F(SpillingTest, FullDiskFailsOnlyTheStatement) {
   EXPECT_EQ(CountRemainingFiles(), 0);
 }
 
+TEST_F(SpillingTest, LockingReadThatCannotSpillReportsTheFullDisk) {
+  const std::string query = "SELECT REPEAT(note, 20) FROM t FOR UPDATE";
+  SetMemoryBudget(GetReservedMemory() + 4 * kSmallBudget);
+  ASSERT_EQ(Query("BEGIN"), "OK");
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'kept')"), "OK 1");
+  Query(query);
+  ASSERT_THAT(client_->rows(), testing::Optional(testing::SizeIs(1600)));
+  for (auto& node : aggregators_.cluster().nodes()) node.host().disk().SetNearlyFull(true);
+  EXPECT_THAT(Query(query), IsError(1114));
+  ASSERT_EQ(Query("COMMIT"), "OK");
+  EXPECT_EQ(Query("SELECT name FROM items"), "kept");
+}
+
+// An expected failure: journal/bugs/open/unspilled-locking-read-hides-full-disk.md.
+TEST_F(SpillingTest, LockingReadThatFitsOnlyItsLeavesReportsTheFullDisk) {
+  for (auto& node : aggregators_.cluster().nodes()) node.host().disk().SetNearlyFull(true);
+  // All nodes share the budget, which has room for one copy of the result.
+  SetMemoryBudget(GetReservedMemory() + 18 * kSmallBudget);
+  const std::string result = Query("SELECT REPEAT(note, 20) FROM t FOR UPDATE");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, IsError(1114)), "ERROR 1041");
+}
+
 TEST_F(SpillingTest, KillRemovesTheFiles) {
   SetMemoryBudget(kSmallBudget);
   const auto victim = ConnectAs(0, "root");
