@@ -52,6 +52,16 @@ bool MayHaveNonAsciiFormat(const Expression& value) {
   return std::ranges::any_of(arguments, MayHaveNonAsciiFormat);
 }
 
+// Returns whether `call` derives the collation of its comparison from the argument at `index`.
+bool AffectsComparisonCollation(const expression::Expression& call, size_t index) {
+  using enum FunctionId;
+  if (call.IsCall(kSimpleCase))
+    return !expression::IsResultArgument(kSimpleCase, index, call.arguments().size());
+  if (call.IsCall(kLocate)) return index == 1;
+  if (call.IsCall({kInstr, kField})) return index == 0;
+  return index < 2 || !call.IsCall(expression::kRegexFunctions | expression::FunctionSet{kLike});
+}
+
 // COLLATE or CAST would make the collation prevail over that of a column.
 StatusOr<Expression> ApplyCollation(Expression value, Collation collation) {
   return expression::MakeCall(
@@ -143,9 +153,7 @@ std::optional<Collation> FindComparisonCollation(const expression::Expression& n
   const ExpressionList& arguments = node.arguments();
   ExpressionList operands;
   for (size_t i = 0; i < arguments.size(); ++i) {
-    if (!node.IsCall(kSimpleCase) ||
-        !expression::IsResultArgument(kSimpleCase, i, arguments.size()))
-      operands.push_back(arguments[i]);
+    if (AffectsComparisonCollation(node, i)) operands.push_back(arguments[i]);
   }
   const auto is_string = [](const Expression& operand) { return operand->type().IsString(); };
   // Beside a number, date or time, a relation converts the text.

@@ -69,7 +69,7 @@ StatusOr<Expression> ExpressionBinder::BindColumnValue(const sql::Expression& no
                                                        const DataType& column, Scope& scope) {
   TL_ASSIGN_OR_RETURN(Expression value,
                       BindInContext(node, {column, ParameterType::Usage::kInput}, scope));
-  if (!HasFixedDigits(column)) return value;
+  if (!HasFixedDigits(column)) return IsColumn(value) ? value : UseMemberNames(value, column);
   if (state_.context.writes_row_images && value->type().IsFloatingPoint())
     return expression::MakeCast(std::move(value), MakeCopiedNumberType(column));
   const bool is_proposed_value =
@@ -81,6 +81,13 @@ StatusOr<Expression> ExpressionBinder::BindColumnValue(const sql::Expression& no
     if (!source.ok() || *source == nullptr || (*source)->table == nullptr) return value;
   }
   return MarkColumnCopy(std::move(value), column);
+}
+
+Expression ExpressionBinder::UseMemberNames(Expression value, const DataType& column) {
+  const DataType type = value->type();
+  if (column.id != TypeId::kBit || !type.HasMembers()) return value;
+  return expression::MakeCast(
+      std::move(value), DataType::Text(kTextLength, type.collation).WithNullable(type.nullable));
 }
 
 Expression ExpressionBinder::MarkColumnCopy(Expression value, const DataType& column) const {

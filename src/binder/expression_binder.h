@@ -27,6 +27,9 @@ class ExpressionBinder {
   // Returns `value`, which reads a column of a table, for an assignment to `column`. See
   // types/copied_number.h.
   Expression MarkColumnCopy(Expression value, const DataType& column) const;
+  // Returns `value`, which is no column, for an assignment to `column`. As in MySQL, a BIT gets the
+  // number of an ENUM or SET only from a column, and otherwise the bytes of its names.
+  static Expression UseMemberNames(Expression value, const DataType& column);
   // Binds the condition of WHERE, ON or HAVING.
   StatusOr<Expression> BindCondition(const sql::Expression& node, Scope& scope,
                                      bool is_below_or = false);

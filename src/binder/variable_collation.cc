@@ -23,6 +23,8 @@ constexpr FunctionSet kAllArgumentFunctions = {kCoalesce, kRegexpReplace, kRegex
 constexpr FunctionSet kCombiningFunctions = {kConcat, kConcatWs, kIf,      kIfnull,        kCase,
                                              kInsert, kReplace,  kLpad,    kRpad,          kTrim,
                                              kLtrim,  kRtrim,    kReverse, kSubstringIndex};
+// These have the connection's character set even as numbers, and a later row can get a text.
+constexpr FunctionSet kUserVariableFunctions = {kGetUserVariable, kSetUserVariable};
 
 TextOrigin GetOrigin(const Expression& text, const LogicalQuery* query,
                      const LogicalStatement& statement);
@@ -47,6 +49,7 @@ TextOrigin GetSlotOrigin(Slot slot, const LogicalQuery& query, const LogicalStat
 
 // Returns whether `value` can have a character that utf8mb3 lacks.
 bool MayExceedUtf8mb3(const Expression& value) {
+  if (value->IsCall(kUserVariableFunctions)) return true;
   if (!value->type().IsString()) return value->type().id == TypeId::kJson;
   if (RemoveConnectionCollation(value)->IsCall({kMd5, kSha1, kSha2, kHex, kUuid})) return false;
   if (value->constant().kind() != ValueKind::kString) return true;
@@ -58,7 +61,7 @@ TextOrigin GetOrigin(const Expression& text, const LogicalQuery* query,
                      const LogicalStatement& statement) {
   const Expression& value = RemoveConnectionCollation(text);
   const DataType& type = value->type();
-  if (type.IsBinaryString() ||
+  if (type.IsBinaryString() || value->IsCall(kUserVariableFunctions) ||
       expression::GetDerivedCollation(*value).coercibility < Coercibility::kLiteral) {
     return TextOrigin::kOther;
   }

@@ -468,6 +468,8 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
     Expression& value = steps.back().value;
     if (output.column.table != nullptr)
       value = binder_.expressions().MarkColumnCopy(value, column_types[i]);
+    if (!IsColumn(output.value))
+      value = binder::ExpressionBinder::UseMemberNames(value, column_types[i]);
     // HAVING makes the assignments run before the sort, so each row repeats them for the upsert.
     if (output.value->IsCall(FunctionId::kSetUserVariable) && query->having &&
         !query->order.empty() && !statement.on_duplicate_key_update.empty()) {

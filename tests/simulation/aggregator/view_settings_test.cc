@@ -52,6 +52,30 @@ TEST_F(CreatedTextTest, MaterializedViewHasTheCollationOfTheConnection) {
   }
 }
 
+TEST_F(CreatedTextTest, SearchWithAnUncomparedArgumentKeepsTheCollationOfTheConnection) {
+  CreateTokens();
+  ASSERT_EQ(Query("ALTER TABLE visits ADD letter CHAR(1) DEFAULT 'B'"), "OK");
+  for (const std::string_view search :
+       {"LOCATE('B', TO_BASE64(token))", "LOCATE(letter, TO_BASE64(token))",
+        "INSTR(TO_BASE64(token), letter)", "FIELD(TO_BASE64(token), 'ABCD')",
+        "TO_BASE64(token) LIKE UPPER(TO_BASE64(token)) ESCAPE '!'",
+        "REGEXP_LIKE(TO_BASE64(token), UPPER(TO_BASE64(token)), 'm')"}) {
+    SCOPED_TRACE(search);
+    const std::string count = fmt::format("SELECT COUNT(*) FROM visits WHERE ({}) = 0", search);
+    ASSERT_EQ(Query(count), "2");
+    ASSERT_EQ(Query(fmt::format("CREATE MATERIALIZED VIEW v AS SELECT {} AS x, COUNT(*) AS n "
+                                "FROM visits GROUP BY x",
+                                search)),
+              "OK");
+    EXPECT_EQ(Query(count), "2");
+    EXPECT_EQ(Query("SELECT n FROM v WHERE x = 0"), "2");
+    ASSERT_EQ(Query("DROP MATERIALIZED VIEW v"), "OK");
+    ASSERT_EQ(Query(fmt::format("ALTER TABLE visits ADD KEY search (({}))", search)), "OK");
+    EXPECT_EQ(Query(count), "2");
+    ASSERT_EQ(Query("ALTER TABLE visits DROP KEY search"), "OK");
+  }
+}
+
 TEST_F(CreatedTextTest, IndexServesOnlyComparisonsInItsCollation) {
   CreateTokens();
   ASSERT_EQ(

@@ -10,7 +10,6 @@ the bytes of its name instead of its number.
 
 **Fix.** Only a `TEXT` or `BLOB` gets the bytes, so `ALTER TABLE` now converts through a `BLOB`. A `BIT` gets the number of the members.
 
-**Cost.** A scalar subquery of an `ENUM` now gives a `BIT` its number, as it does an integer column. MySQL takes its name.
-A `TEXT` or `BLOB` still gets bytes from a function or subquery of the type `BIT`, where MySQL stores digits.
+**Cost.** A `TEXT` or `BLOB` still gets bytes from a function or subquery of the type `BIT`, where MySQL stores digits.
 
 **Test.** `tests/sql/answers/stored_values.test`.
