@@ -11,6 +11,7 @@
 #include "binder/metadata_collation.h"
 #include "binder/operators.h"
 #include "binder/quotient_digits.h"
+#include "binder/rounded_comparison.h"
 #include "binder/subquery_binder.h"
 #include "binder/type_name.h"
 #include "binder/variable_binder.h"
@@ -388,6 +389,7 @@ StatusOr<std::vector<ExpressionList>> ExpressionBinder::BindComparedRows(
     TL_RETURN_IF_ERROR(MatchWindowScale(FunctionId::kEqual, scope, fields));
     ResolveMetadataCollations(FunctionId::kEqual, fields, scope);
     TL_RETURN_IF_ERROR(ApplyDefinitionCollation(fields, scope, state_));
+    TL_RETURN_IF_ERROR(RoundComparedColumns(scope, fields));
     for (size_t row = 0; row < rows.size(); ++row) rows[row][i] = std::move(fields[row]);
   }
   return rows;

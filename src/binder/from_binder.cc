@@ -11,6 +11,7 @@
 #include "binder/operators.h"
 #include "binder/query_binder.h"
 #include "binder/quotient_digits.h"
+#include "binder/rounded_comparison.h"
 #include "sql/parser.h"
 
 namespace twinleaf::binder {
@@ -65,12 +66,14 @@ StatusOr<ExpressionList> MergeColumns(const std::vector<std::string>& names, Nam
   ExpressionList conditions;
   for (const std::string& name : names) {
     const sql::Expression reference{.name = name};
-    ExpressionList operands;
+    std::vector<const ScopeColumn*> columns;
     for (const Namespace* side : {&first, &second}) {
       TL_ASSIGN_OR_RETURN(const ScopeColumn* column, FindColumn(*side, reference, "from clause"));
       if (column == nullptr) return MakeUnknownColumnError(reference, "from clause");
-      operands.push_back(column->value);
+      columns.push_back(column);
     }
+    ExpressionList operands = {columns[0]->value, columns[1]->value};
+    TL_RETURN_IF_ERROR(RoundComparedColumns(*columns[0], *columns[1], operands));
     TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
                         MakeEquality(FunctionId::kEqual, std::move(operands)));
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "types/copied_number.h"
+
 namespace twinleaf::logical {
 namespace {
 
@@ -57,6 +59,17 @@ void CollectDerivedDependencies(const Source& source, const SlotSet& preserved_s
   }
 }
 
+// Returns the column that binder::RoundComparedColumns() has rounded to `value`, or else `value`.
+Expression RemoveRounding(const Expression& value) {
+  if (value->kind() != ExpressionKind::kCast || !value->arguments()[0]->IsCall(FunctionId::kRound))
+    return value;
+  const ExpressionList& arguments = value->arguments()[0]->arguments();
+  const DataType& type = arguments[0]->type();
+  const bool keeps_scale = HasFixedDigits(type) && arguments.size() == 2 &&
+                           arguments[1]->constant() == Value::Int(type.scale);
+  return keeps_scale ? arguments[0] : value;
+}
+
 // `nullable_slots` is set if `group` is the nullable side of an outer join.
 void CollectDependencies(const JoinGroup& group, const SlotSet* nullable_slots,
                          std::vector<Dependency>* dependencies) {
@@ -71,7 +84,7 @@ void CollectDependencies(const JoinGroup& group, const SlotSet* nullable_slots,
     if (!condition->IsCall(FunctionId::kEqual) || condition->HasAny(expression::kVolatile))
       continue;
     for (size_t side = 0; side < 2; ++side) {
-      const Expression& column = condition->arguments()[side];
+      const Expression column = RemoveRounding(condition->arguments()[side]);
       if (!IsColumn(column) || preserved_slots.contains(column->index())) continue;
       compared_slots.insert(column->index());
       dependencies->push_back({preserved_slots, {column->index()}});

@@ -21,6 +21,41 @@ MIXED_OPERANDS = {
     "choice-of-number-and-date": "TIMEDIFF(-2.5, IF(n = 0, n, day))",
 }
 
+GENERAL_COLLATION = "SET NAMES utf8mb4 COLLATE utf8mb4_general_ci"
+CONFLICTING_VARIABLES = {
+    "variable-in-metadata-subquery": (
+        GENERAL_COLLATION,
+        "SET @v = 'x'",
+        "SELECT @v IN (SELECT column_name FROM information_schema.columns WHERE table_name = 't')",
+    ),
+    "variable-and-copied-metadata": (
+        GENERAL_COLLATION,
+        "CREATE TABLE copied SELECT column_name AS name FROM information_schema.columns LIMIT 1",
+        "SET @v = 'x'",
+        "SELECT COUNT(*) FROM copied WHERE name = @v",
+    ),
+    "variable-of-system-variable": (
+        GENERAL_COLLATION,
+        "SET @v = @@time_zone",
+        "SELECT COUNT(*) FROM t WHERE modern = @v",
+    ),
+    "variable-of-nullif": (
+        GENERAL_COLLATION,
+        "SET @v = NULLIF(DATE'2024-01-02', 1)",
+        "SELECT COUNT(*) FROM t WHERE general = @v",
+    ),
+    "variable-of-empty-cut": (
+        GENERAL_COLLATION,
+        "SET @v = LEFT(NOW(), 0)",
+        "SELECT CONCAT(@v, 'ж')",
+    ),
+    "variable-of-default-connection": (
+        "SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci",
+        "SET @v = LEFT(NOW(), 7)",
+        "SELECT COUNT(*) FROM t WHERE general = @v",
+    ),
+}
+
 # The last statement of each case differs.
 CASES = [
     make_case(
@@ -48,6 +83,44 @@ CASES = [
         "SELECT ROUND(price * 1e4) FROM t",
     ),
     make_case(
+        "copy-of-double-from-temporary-table",
+        known_bug("journal/bugs/open/kept-digits-are-rounded.md"),
+        "CREATE TABLE t (amount DOUBLE, price DOUBLE(10, 2))",
+        "INSERT INTO t (amount) VALUES (1.2345)",
+        "UPDATE t, (SELECT SUM(amount) AS total FROM t) totals SET price = total",
+        "SELECT ROUND(price * 1e4) FROM t",
+    ),
+    make_case(
+        "stored-text-of-double-after-table-copy",
+        known_bug("journal/bugs/open/kept-digits-give-other-results.md"),
+        "CREATE TABLE t (n INT, price DOUBLE(10, 4), label CHAR(20) AS (CONCAT(price)) STORED)",
+        "INSERT INTO t (price) VALUES (1.2345)",
+        "ALTER TABLE t MODIFY price DOUBLE(10, 2)",
+        "ALTER TABLE t MODIFY n BIGINT",
+        "SELECT label FROM t",
+    ),
+    *(
+        make_case(
+            f"kept-digits-in-{name}",
+            known_bug("journal/bugs/open/kept-digits-give-other-results.md"),
+            "CREATE TABLE t (amount DOUBLE, price DOUBLE(10, 2), list_price DOUBLE(10, 2))",
+            "INSERT INTO t VALUES (1.2345, amount, 1.23)",
+            f"SELECT COUNT(*) FROM t WHERE {condition}",
+        )
+        for name, condition in {
+            "subquery": "price IN (SELECT list_price FROM t)",
+            "nullif": "NULLIF(price, list_price) IS NULL",
+        }.items()
+    ),
+    make_case(
+        "definition-with-case",
+        known_bug("journal/bugs/open/some-definitions-ignore-table-collation.md"),
+        "CREATE TABLE t (n INT, is_lower BOOL AS (CASE HEX(n) WHEN LOWER(HEX(n)) THEN 1 END))"
+        " COLLATE utf8mb4_bin",
+        "INSERT INTO t (n) VALUES (10)",
+        "SELECT is_lower FROM t",
+    ),
+    make_case(
         "definition-with-pattern",
         known_bug("journal/bugs/open/some-definitions-ignore-table-collation.md"),
         "CREATE TABLE t (n INT, is_lower BOOL AS (HEX(n) LIKE LOWER(HEX(n)))) COLLATE utf8mb4_bin",
@@ -61,6 +134,54 @@ CASES = [
         "INSERT INTO t (n) VALUES (10)",
         "ALTER TABLE t COLLATE utf8mb4_bin",
         "SELECT is_lower FROM t",
+    ),
+    *(
+        make_case(
+            name,
+            known_bug("journal/bugs/open/variable-has-conflicting-collation.md"),
+            "CREATE TABLE t (modern CHAR(9) COLLATE utf8mb4_0900_ai_ci,"
+            " general CHAR(9) COLLATE utf8mb4_general_ci)",
+            *statements,
+        )
+        for name, statements in CONFLICTING_VARIABLES.items()
+    ),
+    make_case(
+        "order-of-upserted-rows",
+        known_bug("journal/bugs/open/some-writes-differ-from-mysql.md"),
+        "CREATE TABLE s (id INT PRIMARY KEY)",
+        "INSERT INTO s VALUES " + ", ".join(f"({number})" for number in range(30)),
+        "CREATE TABLE t (id INT PRIMARY KEY, history TEXT)",
+        "INSERT INTO t SELECT 1, id FROM s ON DUPLICATE KEY UPDATE history = CONCAT(history, s.id)",
+        "SELECT history FROM t",
+    ),
+    make_case(
+        "bit-function-in-text-column",
+        known_bug("journal/bugs/open/some-writes-differ-from-mysql.md"),
+        "CREATE TABLE t (bits BIT(8), label TEXT)",
+        "INSERT INTO t (bits) VALUES (65)",
+        "UPDATE t SET label = COALESCE(bits)",
+        "SELECT label FROM t",
+    ),
+    *(
+        make_case(
+            name,
+            known_bug("journal/bugs/open/some-definitions-differ-from-mysql.md"),
+            "CREATE TABLE t (n INT DEFAULT 5 COMMENT 'size')",
+            f"CREATE VIEW v AS SELECT {value} AS n FROM t",
+            f"SELECT {attribute} FROM information_schema.columns"
+            " WHERE table_schema = DATABASE() AND table_name = 'v'",
+        )
+        for name, value, attribute in (
+            ("default-of-view-column", "n", "column_default"),
+            ("comment-of-view-maximum", "MAX(n)", "column_comment"),
+        )
+    ),
+    make_case(
+        "index-with-name-of-foreign-key",
+        known_bug("journal/bugs/open/some-definitions-differ-from-mysql.md"),
+        "CREATE TABLE t (id INT PRIMARY KEY, parent INT,"
+        " CONSTRAINT fk FOREIGN KEY (parent) REFERENCES t (id))",
+        "ALTER TABLE t ADD KEY fk (parent)",
     ),
     make_case(
         "checksum-without-strict-mode",
@@ -111,3 +232,12 @@ def test_result_equals_that_of_mysql(ports, database, statements):
     expected, actual = results
     assert expected[0] == 0
     assert_known_bug_fixed(actual == expected, f"the result is {actual} instead of {expected}")
+
+
+@known_bug("journal/bugs/open/some-writes-differ-from-mysql.md")
+def test_ignored_check_violation_is_no_duplicate(connection):
+    query(connection, "CREATE TABLE t (n INT CHECK (n > 0))")
+    query(connection, "INSERT IGNORE INTO t VALUES (1), (-1), (2)")
+    message = connection._result.message.decode()
+    assert "Warnings: 1" in message
+    assert_known_bug_fixed("Records: 2  Duplicates: 0" in message, message)

@@ -11,6 +11,7 @@ default collation. So did texts from numbers and from `DATABASE()` or `USER()`. 
 Expressions keep the connection's collation, because `REPLACE()` and its relatives could put any character into a `latin1` result.
 
 **Cost.** As in MySQL, such a variable gets error 1267 beside a literal that its character set lacks, and one with a system name also beside a
-`utf8mb3_unicode_ci` column. Connections with the default collation are unchanged.
+`utf8mb3_unicode_ci` column. Connections with the default collation are unchanged. An empty text that is cut from a date is `latin1` too,
+whereas MySQL gives it the connection's collation.
 
 **Test.** `tests/sql/answers/connection_collation.test`.
