@@ -139,6 +139,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An aggregator that is isolated with a pair ignores later locks and account changes (open)](bugs/open/isolated-minority-ignores-locks.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
 - [Some digits that MySQL keeps in DOUBLE(M,D) are rounded (open)](bugs/open/kept-digits-are-rounded.md)
+- [The further digits of a DOUBLE(M,D) give other results than in MySQL (open)](bugs/open/kept-digits-give-other-results.md)
 - [A large commit delays the readers of the log (open)](bugs/open/large-commit-delays-log-readers.md)
 - [Compactions and writes of large rows take uncounted memory (open)](bugs/open/large-rows-in-many-runs.md)
 - [A column of release 0.2.0 with colliding keys keeps its former weights (open)](bugs/open/legacy-column-keeps-its-weights.md)
@@ -163,9 +164,11 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
 - [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
 - [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
+- [A view lacks some attributes of its columns, and an index cannot replace that of a foreign key (open)](bugs/open/some-definitions-differ-from-mysql.md)
 - [Some expressions in a definition ignore the collation of their table (open)](bugs/open/some-definitions-ignore-table-collation.md)
 - [Wrong generated values of release 0.4.0 stay in referenced columns and in columns that depend on their writer (open)](bugs/open/some-generated-values-stay-wrong.md)
 - [STORED columns differ if MySQL copies a table because of its history (open)](bugs/open/some-table-copies-are-not-recognized.md)
+- [Some writes store other values than MySQL, or report other counts (open)](bugs/open/some-writes-differ-from-mysql.md)
 - [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
 - [A standby refuses logins without TLS after only its source has rotated the secret (open)](bugs/open/standby-lacks-rotated-secret.md)
 - [A table lock needs most of its arbiters to continue or to end (open)](bugs/open/table-lock-needs-arbiters.md)
@@ -174,6 +177,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A locking read that cannot spill can get error 1041 or 1197 instead of 1114 (open)](bugs/open/unspilled-locking-read-hides-full-disk.md)
 - [An unusable log archive stays set if its aggregator fails (open)](bugs/open/unusable-log-archive-stays-set.md)
 - [An operand that the result does not need can fail the statement (open)](bugs/open/unused-operand-causes-error.md)
+- [Some comparisons with a variable get a needless error 1267 (open)](bugs/open/variable-has-conflicting-collation.md)
 
 ## Fixed bugs: archive
 
@@ -714,6 +718,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A common table with two references sorted the rows of JSON_TABLE](bugs/fixed/sql/common-table-sorts-json-table-rows.md)
 - [Two references to a common table had different sums](bugs/fixed/sql/common-table-sums.md)
 - [Two references to a common table numbered its ties differently](bugs/fixed/sql/common-table-ties.md)
+- [Two DOUBLE(M,D) columns with equal texts compared as different](bugs/fixed/sql/comparison-sees-kept-digits.md)
 - [JDBC read a computed TINYINT as a Boolean](bugs/fixed/sql/computed-boolean-length.md)
 - [A CHECK did not see the generated id](bugs/fixed/sql/constraint-on-generated-id.md)
 - [The copy of a FLOAT or DOUBLE column was rounded or refused](bugs/fixed/sql/copy-of-double-is-rounded.md)
@@ -827,6 +832,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Set operations and recursions lost digits](bugs/fixed/sql/set-operation-digits.md)
 - [`ONLY_FULL_GROUP_BY` accepted an ungrouped column of a `LATERAL` table](bugs/fixed/sql/single-row-table-dependence.md)
 - [A skipped row left a gap among the ids of one INSERT](bugs/fixed/sql/skipped-row-generated-ids.md)
+- [A subquery of an ENUM gave its number to a BIT column](bugs/fixed/sql/subquery-gives-member-number-to-bit.md)
 - [Literals from a subquery overrode the collation of a column](bugs/fixed/sql/subquery-literal-collation.md)
 - [A quotient differed from itself across a subquery](bugs/fixed/sql/subquery-quotient-digits.md)
 - [A SUM of quotients lost its extra digits](bugs/fixed/sql/sum-of-quotients.md)
@@ -853,6 +859,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A variable with `UUID()` conflicted with a column of the default collation](bugs/fixed/sql/uuid-variable-collation.md)
 - [Valid statements got errors](bugs/fixed/sql/valid-statement-errors.md)
 - [A condition ran before its variable was assigned](bugs/fixed/sql/variable-condition-pushdown.md)
+- [A text that was cut from a numeric variable became latin1](bugs/fixed/sql/variable-cut-from-variable.md)
 - [Names of user variables ignored only the case of ASCII letters](bugs/fixed/sql/variable-name-case.md)
 - [A variable with a text that was cut from a date got error 1267](bugs/fixed/sql/variable-of-cut-date.md)
 - [A user variable replaced bytes by question marks](bugs/fixed/sql/variable-replaces-bytes.md)
@@ -861,6 +868,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An unused part of a view listed the columns of a hidden table](bugs/fixed/sql/view-listed-hidden-columns.md)
 - [A materialized view had no rows for a range from the zero date](bugs/fixed/sql/view-range-invalid-bound.md)
 - [A view's rows depended on the reader's collation](bugs/fixed/sql/view-reader-collation.md)
+- [A materialized view or an index answered LOCATE() in the wrong collation](bugs/fixed/sql/view-serves-search-in-other-collation.md)
 - [A materialized view answered for another time zone](bugs/fixed/sql/view-time-zone-of-text.md)
 - [A view used its reader's account for the grant tables and CURRENT_USER()](bugs/fixed/sql/view-used-reader-account.md)
 - [Materialized views and indexed expressions ignored collation_connection](bugs/fixed/sql/views-and-indexes-ignore-connection-collation.md)
