@@ -5,7 +5,7 @@
 **Symptom.** If `MODIFY` of release 0.4.0 kept the former values of such a column, the upgrade keeps them too. So it does with the
 [referencing column](../fixed/schema/upgrade-keeps-wrong-foreign-keys.md) of a foreign key if a correct value has no parent, or if the
 [referenced column is generated](../fixed/schema/upgrade-gives-child-another-parent.md). It also keeps a column whose correct values
-would violate a unique key or a check.
+would violate a unique key or a check, and with it the table's other generated columns in such constraints or in primary, shard or foreign keys.
 
 **Cause.** The children of a referenced column hold its wrong value, or a value that is another row's correct one. No row records which
 parent was meant. A referential action would change or erase ordinary columns of the children, and a validation alone would move a child to
