@@ -556,6 +556,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [After FORCE, a channel applied transactions a second time](bugs/fixed/replication/channel-repeats-rows-after-force.md)
 - [A channel rounded numbers and dropped trailing spaces](bugs/fixed/replication/channel-rounds-values.md)
 - [A channel ran cascades that its source did not](bugs/fixed/replication/channel-runs-cascades-that-source-lacks.md)
+- [A channel with the privilege did not compare definitions](bugs/fixed/replication/channel-skips-comparison-of-definitions.md)
 - [A channel stopped at harmless types and statements](bugs/fixed/replication/channel-stopped-at-harmless-differences.md)
 - [A channel stopped at two harmless schema changes](bugs/fixed/replication/channel-stops-at-current-time-default.md)
 - [A channel stopped at values of FLOAT(M,D) that its source had stored](bugs/fixed/replication/channel-stops-at-float-with-scale.md)
@@ -571,6 +572,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The source's generated ids were generated again after a cutover](bugs/fixed/replication/cutover-reuses-generated-ids.md)
 - [One damaged block ended the binary log](bugs/fixed/replication/damaged-block-ends-binary-log.md)
 - [A solo leaf with a damaged block is never replaced](bugs/fixed/replication/damaged-solo-leaf-blocks-takeover.md)
+- [A replica stopped at the deletion of a row of two time zones](bugs/fixed/replication/deletion-of-mixed-row-stops-replica.md)
 - [The check of a dump's position missed two kinds of newer dump](bugs/fixed/replication/dump-check-missed-newer-dumps.md)
 - [The check of a dump's position refused safe dumps](bugs/fixed/replication/dump-check-refused-safe-dumps.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
@@ -578,6 +580,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)
 - [A read of gtid_executed ignored KILL](bugs/fixed/replication/gtid-executed-ignores-kill.md)
 - [gtid_purged refused tagged GTIDs and long sets](bugs/fixed/replication/gtid-purged-refuses-sets.md)
+- [STORED columns differed after some changes of indexes](bugs/fixed/replication/index-changes-copy-table.md)
 - [The commits of job threads left no evidence](bugs/fixed/replication/job-commits-leave-no-evidence.md)
 - [A restart after a large commit started a loop of failovers](bugs/fixed/replication/large-commit-failover-loop.md)
 - [The binary log dropped an index that a replica did not have](bugs/fixed/replication/log-drops-index-that-replica-lacks.md)
@@ -594,11 +597,13 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A renamed column of a unique key crashed a MySQL replica](bugs/fixed/replication/renamed-column-crashes-replica.md)
 - [A MySQL replica computed generated columns in UTC](bugs/fixed/replication/replica-computes-generated-values-in-utc.md)
 - [A MySQL replica evaluated checks in UTC](bugs/fixed/replication/replica-evaluates-checks-in-utc.md)
+- [A replica ignored the visibility of an index, or stopped at a full-text index](bugs/fixed/replication/replica-misses-index-changes.md)
 - [A replica resumed in a new binary log](bugs/fixed/replication/replica-resumes-in-new-log.md)
 - [CHECK REPLICAS reported equal copies as different during an index build](bugs/fixed/replication/replicas-differ-during-index-build.md)
 - [A MySQL replica computed other values for a row with two UTC offsets](bugs/fixed/replication/row-with-two-utc-offsets.md)
 - [A leaf filled its disk with a saved copy, and never started again](bugs/fixed/replication/saved-copy-fills-disk.md)
 - [A diverged copy was never rebuilt although its saved file fitted](bugs/fixed/replication/saved-copy-needs-double-space.md)
+- [A lagging channel searched its backlog again and again](bugs/fixed/replication/search-of-backlog-repeats.md)
 - [After a second dump, a channel skipped transactions](bugs/fixed/replication/second-dump-skips-transactions.md)
 - [Debezium's snapshot was later than its position](bugs/fixed/replication/snapshot-follows-binary-log-position.md)
 - [A leaf that was alone during an upgrade has no witness log](bugs/fixed/replication/solo-leaf-of-upgrade-has-no-witness-log.md)

@@ -218,19 +218,21 @@ Status RowEventBuilder::ChooseOffsets() {
     for (Row* row : {&old_row, &new_row})
       TL_RETURN_IF_ERROR(large_values_->RestoreValues(*row, memory));
   }
-  const auto find_zone = [&](RowView row) {
+  const auto find_zone = [&](RowView row, bool is_new_row) {
     std::optional<TimeZoneCode> code = finder.FindOffset({row}, last_offset_);
-    if (!code && change_.table->can_change_time_zone())
-      code = finder.FindFallbackZone(row, last_offset_);
+    if (!code && change_.table->can_change_time_zone()) {
+      code = is_new_row ? finder.FindFallbackZone(row, last_offset_)
+                        : finder.FindFallbackZoneOfOldRow(row, last_offset_);
+    }
     return code.value_or(last_offset_);
   };
-  last_offset_ = find_zone(has_new_row ? new_row : old_row);
+  last_offset_ = find_zone(has_new_row ? new_row : old_row, has_new_row);
   TimeZoneCode old_offset = last_offset_;
   if (has_new_row && needs_old_row) {
     if (const auto common_offset = finder.FindOffset({old_row, new_row}, last_offset_)) {
       old_offset = last_offset_ = *common_offset;
     } else {
-      old_offset = find_zone(old_row);
+      old_offset = find_zone(old_row, /*is_new_row=*/false);
     }
   }
   if (!change_.table->can_change_time_zone()) return OkStatus();

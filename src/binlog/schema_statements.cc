@@ -204,8 +204,9 @@ class TableAlteration {
     AddColumnClauses();
     auto old_elements = introspection::ListTableElements(RemoveDistribution(old_), syntax);
     auto new_elements = introspection::ListTableElements(RemoveDistribution(new_), syntax);
-    if (syntax == Syntax::kPortable && (new_.FindIndex(ddl::kPrimaryIndexName) == nullptr ||
-                                        !ddl::ListZonedStoredColumns(new_).empty())) {
+    if (syntax == Syntax::kPortable &&
+        (new_.FindIndex(ddl::kPrimaryIndexName) == nullptr ||
+         !ddl::ListZonedStoredColumns(new_).empty() || ChangesIndexVisibility())) {
       AddClausesOfKeptIndexes(old_elements, new_elements);
     }
     const auto is_unchanged = [&](const TableElement& element, const auto& others) {
@@ -217,7 +218,7 @@ class TableAlteration {
       if (is_unchanged(element, new_elements)) continue;
       (element.is_constraint ? first : main).push_back("DROP " + element.reference);
     }
-    bool has_fulltext_index = false;
+    bool has_fulltext_index = ChangesFulltextColumn();
     for (const TableElement& element : new_elements) {
       if (is_unchanged(element, old_elements)) continue;
       const bool is_separate = syntax_ == Syntax::kPortable &&
@@ -258,6 +259,28 @@ class TableAlteration {
              const std::optional<uint32_t> namesake = old_.FindColumn(column.name);
              return namesake && namesake != FindSourceColumn(old_, new_, column);
            });
+  }
+
+  // MySQL ignores DROP and ADD of an index that differs only in its visibility.
+  bool ChangesIndexVisibility() const {
+    return std::ranges::any_of(new_.indexes, [this](const catalog::Index& index) {
+      const auto old_index = std::ranges::find(old_.indexes, index.id, &catalog::Index::id);
+      return old_index != old_.indexes.end() && old_index->is_invisible != index.is_invisible;
+    });
+  }
+
+  // MySQL builds a full-text index again if the type of one of its columns changes.
+  bool ChangesFulltextColumn() const {
+    const auto is_changed = [this](const catalog::IndexColumn& part) {
+      const Column& column = new_.columns[part.position];
+      const std::optional<uint32_t> source = FindSourceColumn(old_, new_, column);
+      return source && old_.columns[*source].type != column.type;
+    };
+    return std::ranges::any_of(new_.indexes, [&](const catalog::Index& index) {
+      const catalog::Index* old_index = old_.FindIndex(index.name);
+      return index.is_fulltext && old_index != nullptr && old_index->is_fulltext &&
+             std::ranges::any_of(index.columns, is_changed);
+    });
   }
 
   // Removes the elements of an index that only gets another name, visibility or column names. DROP

@@ -156,4 +156,23 @@ TimeZoneCode TimeZoneFinder::FindFallbackZone(RowView row, TimeZoneCode preferre
   return kMissingZone;
 }
 
+TimeZoneCode TimeZoneFinder::FindFallbackZoneOfOldRow(RowView row,
+                                                      TimeZoneCode preferred_zone) const {
+  const TimeZoneCode fallback_zone = FindFallbackZone(row, preferred_zone);
+  // A replica that must stop at the new image does so with that reason.
+  if (fallback_zone != kMissingZone || preferred_zone == kMissingZone) return fallback_zone;
+  Row replica_row(row.begin(), row.end());
+  const auto matches = [&](TimeZone time_zone) {
+    for (const DependentColumn& dependent : replica_columns_) {
+      replica_row[dependent.position] =
+          ComputeValue(dependent, replica_row, time_zone).value_or(Value());
+    }
+    return std::ranges::all_of(table_.GetPrimaryIndex().columns, [&](const auto& part) {
+      return replica_row[part.position] == row[part.position];
+    });
+  };
+  if (const auto code = SearchOffsets(preferred_zone, matches)) return *code;
+  return SearchNamedZones(matches).value_or(kMissingZone);
+}
+
 }  // namespace twinleaf::binlog

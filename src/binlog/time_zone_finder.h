@@ -42,6 +42,9 @@ class TimeZoneFinder {
   // which a replica needs time zone tables; a zone that gives the STORED values, if possible one
   // that satisfies the checks; and an invalid name, which stops a replica.
   TimeZoneCode FindFallbackZone(RowView row, TimeZoneCode preferred_zone) const;
+  // The same for an old image, by which a replica only finds its row. If no zone gives all STORED
+  // values, one that gives those of the primary key suffices.
+  TimeZoneCode FindFallbackZoneOfOldRow(RowView row, TimeZoneCode preferred_zone) const;
 
  private:
   struct DependentColumn {

@@ -9,7 +9,8 @@
 - A child is a MyISAM table at the source, and has a cascading key in Twinleaf. The channel has seen no row of it since it connected.
 
 The channel [detects both](../fixed/replication/channel-ignores-source-definitions.md) if its account has a privilege on the table, and
-no later schema change in the log names it. It does not examine the engines of a child's own children.
+no later schema change in the log names it. It detects neither while the source refuses its second connection, until it tries again.
+It does not examine the engines of a child's own children.
 
 **Cause.** An account with only `REPLICATION SLAVE` cannot read definitions. The sources `ENUM('a', 'b')` and `ENUM('b', 'a')` then send
 the same bytes for different rows, so no check can tell them apart. A MySQL replica has the same gap. A refusal would stop every channel

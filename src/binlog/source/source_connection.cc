@@ -29,9 +29,12 @@ constexpr size_t kMaxQueuedSize = size_t{1} << 20;
 constexpr unsigned kTimeoutSeconds = 10;
 constexpr auto kDumpByGtidsCommand = static_cast<enum_server_command>(0x1e);
 // The heartbeats, in nanoseconds, let the thread notice its end and a silent source.
+// The channel takes no events while SourceDefinitions searches the backlog. If net_write_timeout
+// ended the connection, each new one would repeat that search.
 constexpr const char* kSessionSettings =
     "SET @source_binlog_checksum = 'NONE', @master_binlog_checksum = 'NONE', "
-    "@source_heartbeat_period = 500000000, @master_heartbeat_period = 500000000";
+    "@source_heartbeat_period = 500000000, @master_heartbeat_period = 500000000, "
+    "SESSION net_write_timeout = 86400";
 
 std::string EncodeDumpRequest(uint32_t server_id, const GtidSet& known_gtids) {
   constexpr uint16_t kHasGtidsFlag = 4;

@@ -18,6 +18,8 @@ namespace {
 
 // The source adds the GTID of a schema change shortly after its definition becomes visible.
 constexpr int kGtidWaitCount = 50;
+// A failing query can block the channel for the timeout of its connection.
+constexpr std::chrono::seconds kMaxRetryDelay = std::chrono::minutes(10);
 
 // information_schema shows a character that it cannot encode as "?".
 constexpr const char* kColumnQuery =
@@ -34,6 +36,7 @@ std::string FormatTableCondition(const catalog::Table& table) {
 
 // The text can have any character set, so only a name of ASCII letters and digits is searched.
 bool MayNameTable(const SourceStatement& statement, std::string_view table_name) {
+  if (statement.IsLocalToSource()) return false;
   const auto is_plain = [](char byte) { return absl::ascii_isalnum(byte) || byte == '_'; };
   if (!std::ranges::all_of(table_name, is_plain)) return true;
   const std::string text = " " + ToLowerAscii(statement.text) + " ";
@@ -66,6 +69,7 @@ SourceDefinitions::SourceDefinitions(SourceOptions options, GtidSet known_gtids,
 Status SourceDefinitions::CheckTransaction(const SourceTransaction& transaction,
                                            std::string_view last_event,
                                            const catalog::Catalog& catalog) {
+  ResumeQueriesIfDue();
   if (transaction.statement) {
     std::erase_if(tables_, [&](const auto& entry) {
       return MayNameTable(*transaction.statement, entry.first.second);
@@ -130,16 +134,27 @@ bool SourceDefinitions::Wait() {
   return wait_status_.ok();
 }
 
+void SourceDefinitions::ResumeQueriesIfDue() {
+  if (!retry_time_ || std::chrono::steady_clock::now() < *retry_time_) return;
+  retry_time_.reset();
+  for (auto& [name, state] : tables_) {
+    state.definition.reset();
+    state.compared_table = nullptr;
+    if (state.ignores_foreign_keys == false) state.ignores_foreign_keys.reset();
+  }
+}
+
 SourceRows SourceDefinitions::RunQuery(const std::string& query) {
-  if (has_failed_query_) return {};
+  if (retry_time_) return {};
   StatusOr<SourceRows> rows = QuerySource(options_, query, [this] { return Wait(); });
   if (rows.ok()) return *std::move(rows);
   // The account may be limited to one connection.
-  has_failed_query_ = true;
+  retry_time_ = std::chrono::steady_clock::now() + retry_delay_;
   if (wait_status_.ok()) {
-    spdlog::warn("a channel cannot read the definitions of its source until it reconnects: {}",
-                 GetMessage(rows.status()));
+    spdlog::warn("a channel cannot read the definitions of its source, and retries in {} s: {}",
+                 retry_delay_.count(), GetMessage(rows.status()));
   }
+  retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
   return {};
 }
 

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_BINLOG_SOURCE_SOURCE_DEFINITIONS_H_
 #define TWINLEAF_BINLOG_SOURCE_SOURCE_DEFINITIONS_H_
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <optional>
@@ -47,7 +48,9 @@ class SourceDefinitions {
   Status CheckOrder(const SourceTable& source_table, const catalog::TablePointer& table,
                     const catalog::Catalog& catalog);
   void ReadChildEngines(const catalog::Table& parent, const catalog::Catalog& catalog);
-  // Returns no rows after an error.
+  // Forgets what may be incomplete because of a failed query, once `retry_time_` has passed.
+  void ResumeQueriesIfDue();
+  // Returns no rows from an error until `retry_time_`.
   SourceRows RunQuery(const std::string& query);
   // Returns false only if no statement after `known_gtids_` names the table.
   bool MayChangeLater(std::string_view table_name);
@@ -57,7 +60,8 @@ class SourceDefinitions {
   GtidSet known_gtids_;
   const std::function<Status()> wait_;
   Status wait_status_;
-  bool has_failed_query_ = false;
+  std::optional<std::chrono::steady_clock::time_point> retry_time_;  // After a failed query.
+  std::chrono::seconds retry_delay_{1};
   std::map<std::pair<std::string, std::string>, TableState> tables_;  // By database and name.
 };
 

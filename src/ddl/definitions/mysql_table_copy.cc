@@ -4,6 +4,7 @@
 #include <functional>
 #include <initializer_list>
 #include <optional>
+#include <string>
 
 #include "binder/zoned_column.h"
 #include "ddl/definitions/column_definition.h"
@@ -42,13 +43,31 @@ bool HasCompatibleEncoding(const DataType& old_type, const DataType& type) {
                             set == CharacterSet::kUtf8mb4);
 }
 
-// Returns the columns in MySQL's order, in which the indexed expressions are the last ones.
-std::vector<const Column*> ListMysqlColumns(const Table& table) {
+// Returns the part of MySQL's name for the indexed expression `column` that orders it, or nothing
+// if no index of `table` has it.
+std::optional<std::string> FindExpressionName(const Table& table, const Column& column) {
+  for (const Index& index : table.indexes) {
+    for (size_t i = 0; i < index.columns.size(); ++i) {
+      if (table.columns[index.columns[i].position].id == column.id)
+        return ToLowerAscii(index.name) + "!" + std::to_string(i);
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns the columns in MySQL's order, in which the indexed expressions are the last ones. They
+// are sorted by the names of their indexes, which for a renamed index is that in `old_table`.
+std::vector<const Column*> ListMysqlColumns(const Table& table, const Table& old_table) {
   std::vector<const Column*> columns;
   for (const Column& column : table.columns) {
     if (!column.is_hidden || column.IsIndexExpression()) columns.push_back(&column);
   }
-  std::ranges::stable_partition(columns, std::logical_not(), &Column::is_hidden);
+  const auto expressions =
+      std::ranges::stable_partition(columns, std::logical_not(), &Column::is_hidden);
+  std::ranges::stable_sort(expressions, {}, [&](const Column* column) {
+    const std::optional<std::string> old_name = FindExpressionName(old_table, *column);
+    return old_name ? old_name : FindExpressionName(table, *column);
+  });
   return columns;
 }
 
@@ -91,7 +110,7 @@ class InnodbChange {
   }
 
   bool NeedsCopy() const {
-    if (RemovesClusteredIndex()) return true;
+    if (RemovesClusteredIndex() || ReordersExpressions()) return true;
     if (HasFulltextIndex(old_) && HasFulltextIndex(new_) && NeedsRebuild()) return true;
     // It adds, drops and shifts VIRTUAL columns in two ways: instantly, together with other
     // columns, or in place, together with non-unique indexes.
@@ -102,8 +121,8 @@ class InnodbChange {
 
  private:
   void CompareColumns() {
-    const std::vector<const Column*> old_columns = ListMysqlColumns(old_);
-    const std::vector<const Column*> columns = ListMysqlColumns(new_);
+    const std::vector<const Column*> old_columns = ListMysqlColumns(old_, old_);
+    const std::vector<const Column*> columns = ListMysqlColumns(new_, old_);
     for (const Column* column : old_columns) {
       if (new_.FindColumnById(column->id)) continue;
       (IsVirtualInMysql(*column) ? drops_virtual_ : drops_stored_) = true;
@@ -130,8 +149,7 @@ class InnodbChange {
     }
   }
 
-  // The expression of a renamed index precedes the columns that the statement appends.
-  size_t CountFollowingAdditions(const Column& column) const {
+  bool IsExpressionOfRenamedIndex(const Column& column) const {
     const auto is_renamed_reader = [&](const Index& index) {
       const Index* old_index = FindSameIndex(index, old_);
       return old_index != nullptr && old_index->name != index.name &&
@@ -139,7 +157,20 @@ class InnodbChange {
                return new_.columns[part.position].id == column.id;
              });
     };
-    if (!column.is_hidden || std::ranges::none_of(new_.indexes, is_renamed_reader)) return 0;
+    return column.is_hidden && std::ranges::any_of(new_.indexes, is_renamed_reader);
+  }
+
+  // The expression of a renamed index moves before those of the other indexes.
+  bool ReordersExpressions() const {
+    std::vector<const Column*> columns = ListMysqlColumns(new_, old_);
+    std::erase_if(columns, [](const Column* column) { return !column->is_hidden; });
+    return !std::ranges::is_partitioned(
+        columns, [this](const Column* column) { return IsExpressionOfRenamedIndex(*column); });
+  }
+
+  // The expression of a renamed index precedes the columns that the statement appends.
+  size_t CountFollowingAdditions(const Column& column) const {
+    if (!IsExpressionOfRenamedIndex(column)) return 0;
     return std::ranges::count_if(statement_.actions, [](const sql::AlterAction& action) {
       return action.kind == Kind::kAddColumn && !action.is_first && action.after.empty();
     });
@@ -156,9 +187,12 @@ class InnodbChange {
   bool RemovesClusteredIndex() const {
     const Index* old_index = FindClusteredIndex(old_);
     const Index* index = FindClusteredIndex(new_);
-    return old_index != nullptr &&
-           (index == nullptr ||
-            (FindSameIndex(*old_index, new_) == nullptr && FindSameIndex(*index, old_) != nullptr));
+    const auto is_shared = [](const Table& table, const Index& key, const Table& other_table) {
+      const Index* other = FindSameIndex(key, other_table);
+      return other != nullptr && other->is_unique && HaveSameParts(table, key, other_table, *other);
+    };
+    return old_index != nullptr && (index == nullptr || (!is_shared(old_, *old_index, new_) &&
+                                                         is_shared(new_, *index, old_)));
   }
 
   bool NeedsRebuild() const {

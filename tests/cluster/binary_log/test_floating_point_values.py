@@ -19,6 +19,22 @@ def test_channel_stores_all_digits_of_a_floating_point_value(source, connection,
     ):
         query(source, statement)
         assert not wait_for_channel_error(connection, source), statement
-        select = "SELECT id, n, ROUND(price * 1e4) FROM t ORDER BY id"
+        select = "SELECT id, n, price + 0e0 FROM t ORDER BY id"
         assert query(connection, select) == query(source, select), statement
-    assert query(connection, select)[0] == (1, 1, -11250)
+    assert query(connection, select)[0] == (1, 1, -1.125)
+
+
+@pytest.mark.parametrize(
+    ("source_type", "target_type"),
+    [("FLOAT", "FLOAT(7, 2)"), ("DOUBLE", "DOUBLE(7, 2)"), ("FLOAT", "DOUBLE(7, 2)")],
+)
+def test_column_with_fewer_digits_than_its_source_stores_all(
+    source, connection, source_type, target_type
+):
+    query(source, f"CREATE TABLE t (price {source_type})")
+    assert not wait_for_channel_error(connection, source)
+    query(connection, f"ALTER TABLE t MODIFY price {target_type}")
+    query(source, "INSERT INTO t VALUES (1.1), (1.125)")
+    assert not wait_for_channel_error(connection, source)
+    select = "SELECT price + 0e0 FROM t ORDER BY 1"
+    assert query(connection, select) == query(source, select)

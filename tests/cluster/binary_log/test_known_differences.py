@@ -11,11 +11,19 @@ TABLE_COPY_BUG = known_bug("journal/bugs/open/some-table-copies-are-not-recogniz
 MAX_ROW_VERSION_COUNT = 64
 
 
-def compare_stored_column(source, target, change, row_version_count):
+def list_indexes(server):
+    select = (
+        "SELECT index_name, column_name, is_visible FROM information_schema.statistics"
+        " WHERE table_schema = DATABASE()"
+    )
+    return sorted(query(server, select))
+
+
+def compare_stored_column(source, target, change, row_version_count, keys="PRIMARY KEY (id)"):
     for statement in [
-        "CREATE TABLE t (id INT PRIMARY KEY, n INT, a INT AS (id + 1), b INT AS (id + 2),"
+        "CREATE TABLE t (id INT NOT NULL, n INT, a INT AS (id + 1), b INT AS (id + 2),"
         " at TIMESTAMP DEFAULT NOW(), local_time DATETIME AS (at) STORED,"
-        " code VARCHAR(9) DEFAULT '', KEY by_sum ((id + 3)))",
+        f" code VARCHAR(9) DEFAULT '', KEY by_sum ((id + 3)), {keys})",
         *(f"ALTER TABLE t ADD c{index} INT" for index in range(row_version_count)),
         "SET time_zone = '+09:00'",
         "INSERT INTO t (id, n, at) VALUES (1, 1, '2020-01-01')",
@@ -51,6 +59,49 @@ def test_channel_keeps_a_stored_column_equal(source, connection, change, row_ver
     compare_stored_column(source, connection, change, row_version_count)
 
 
+SECOND_EXPRESSION = "PRIMARY KEY (id), KEY by_n (n), KEY by_double ((id * 2))"
+UNIQUE_KEYS = "m INT NOT NULL DEFAULT 0, UNIQUE by_id (id), UNIQUE by_m (m)"
+INDEX_CASES = [
+    (SECOND_EXPRESSION, "RENAME KEY by_sum TO renamed"),
+    (SECOND_EXPRESSION, "RENAME KEY by_double TO renamed"),
+    (SECOND_EXPRESSION, "ADD KEY by_half ((id DIV 2))"),
+    (SECOND_EXPRESSION, "ADD KEY by_third ((id DIV 3))"),
+    (UNIQUE_KEYS, "DROP KEY by_id, ADD KEY by_id (id)"),
+    (UNIQUE_KEYS, "DROP KEY by_id, ADD UNIQUE by_id (id, m)"),
+]
+REUSED_INDEX_NAME = (SECOND_EXPRESSION, "DROP KEY by_n, RENAME KEY by_double TO by_n")
+
+
+@pytest.mark.parametrize(
+    ("keys", "change"), [*INDEX_CASES, pytest.param(*REUSED_INDEX_NAME, marks=TABLE_COPY_BUG)]
+)
+def test_replica_keeps_a_stored_column_equal_after_an_index_change(
+    connection, replica, keys, change
+):
+    compare_stored_column(connection, replica, change, 0, keys)
+
+
+@pytest.mark.parametrize(("keys", "change"), [*INDEX_CASES, REUSED_INDEX_NAME])
+def test_channel_keeps_a_stored_column_equal_after_an_index_change(
+    source, connection, keys, change
+):
+    compare_stored_column(source, connection, change, 0, keys)
+
+
+@pytest.mark.parametrize(
+    "change", ["ALTER INDEX by_n INVISIBLE", "MODIFY title VARCHAR(40), ADD FULLTEXT (body)"]
+)
+def test_replica_has_the_indexes_of_the_cluster(connection, replica, change):
+    query(
+        connection,
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT, title VARCHAR(20), body TEXT,"
+        " KEY by_n (n), FULLTEXT (title))",
+    )
+    query(connection, f"ALTER TABLE t {change}")
+    wait_for_replica(replica, connection)
+    assert list_indexes(replica) == list_indexes(connection)
+
+
 @pytest.mark.parametrize(
     "change",
     [
@@ -74,11 +125,7 @@ def test_replica_keeps_a_unique_key_that_stands_in_for_the_primary_key(
     query(connection, "UPDATE t SET note = 'z' WHERE c = 1")
     wait_for_replica(replica, connection)
     assert_equal_rows(connection, replica, database)
-    select = (
-        "SELECT index_name, column_name, is_visible FROM information_schema.statistics"
-        " WHERE table_schema = DATABASE()"
-    )
-    assert sorted(query(replica, select)) == sorted(query(connection, select))
+    assert list_indexes(replica) == list_indexes(connection)
 
 
 @known_bug("journal/bugs/open/signed-subtraction-stops-replica.md")

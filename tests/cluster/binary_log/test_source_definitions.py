@@ -1,5 +1,7 @@
 """A channel uses the definitions of its source for what row events do not show."""
 
+import time
+
 import pytest
 
 from tests.cluster.binary_log.replica import (
@@ -8,7 +10,7 @@ from tests.cluster.binary_log.replica import (
     wait_for_replica,
 )
 from tests.cluster.binary_log.test_channel_differences import run_statements
-from tests.cluster.harness import query
+from tests.cluster.harness import query, wait_until
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 UNREADABLE_DEFINITION_BUG = known_bug("journal/bugs/open/channel-misses-differences-of-tables.md")
@@ -100,6 +102,59 @@ def test_account_that_cannot_read_a_whole_definition_passes(source, connection, 
     finally:
         query(source, "ALTER USER reader WITH MAX_USER_CONNECTIONS 0")
     assert_equal_rows(source, connection, database)
+
+
+def test_definitions_are_read_after_a_failed_connection(source, connection, database):
+    allow_reading_definitions(source, database)
+    create_different_table(source, connection, "low INT, high INT", "high INT, low INT")
+    query(source, "SET GLOBAL max_connections = 1")
+    try:
+        query(source, "INSERT INTO t VALUES (1, 1)")
+        wait_for_replica(connection, source)
+    finally:
+        query(source, "SET GLOBAL max_connections = DEFAULT")
+
+    def write_and_get_error():
+        query(source, "INSERT INTO t VALUES (1, 1)")
+        return wait_for_channel_error(connection, source)
+
+    assert "another position" in wait_until(write_and_get_error, "the channel to stop")
+
+
+@pytest.mark.parametrize("statement", ["ANALYZE TABLE t", "GRANT SELECT ON t TO reader"])
+def test_later_statement_that_keeps_the_definition_does_not_hide_a_difference(
+    source, connection, database, statement
+):
+    allow_reading_definitions(source, database)
+    create_different_table(source, connection, "low INT, high INT", "high INT, low INT")
+    query(connection, "STOP REPLICA")
+    run_statements(source, "INSERT INTO t VALUES (1, 2)", statement)
+    query(connection, "START REPLICA")
+    assert "another position" in wait_for_channel_error(connection, source)
+    assert query(connection, "SELECT * FROM t") == []
+
+
+def test_connection_of_a_busy_channel_outlasts_net_write_timeout(source, connection):
+    """Each new connection would search the backlog again. Here a row lock blocks the channel."""
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB)")
+    query(source, "INSERT INTO t VALUES (0, REPEAT('x', 500000))")
+    wait_for_replica(connection, source)
+    query(source, "SET GLOBAL net_write_timeout = 1")
+    try:
+        run_statements(connection, "STOP REPLICA", "START REPLICA")
+        query(source, "UPDATE t SET id = id + 1")
+        wait_for_replica(connection, source)
+    finally:
+        query(source, "SET GLOBAL net_write_timeout = DEFAULT")
+    select = "SELECT MAX(id) FROM information_schema.processlist WHERE command LIKE 'Binlog Dump%'"
+    connection_id = query(source, select)
+    run_statements(connection, "BEGIN", "SELECT id FROM t FOR UPDATE")
+    for _ in range(40):
+        query(source, "UPDATE t SET id = id + 1")
+    time.sleep(3)
+    query(connection, "COMMIT")
+    wait_for_replica(connection, source)
+    assert query(source, select) == connection_id
 
 
 def create_myisam_child(source, connection):

@@ -199,7 +199,7 @@ def test_virtual_value_of_another_time_zone_leaves_stored_values(connection, dat
     assert_equal_rows(connection, replica, database)
 
 
-def test_row_that_no_time_zone_gives_stops_the_replica(connection, database, replica):
+def create_row_of_two_time_zones(connection, database, replica):
     run_statements(
         connection,
         "CREATE TABLE t (id INT, n INT, created TIMESTAMP,"
@@ -214,6 +214,23 @@ def test_row_that_no_time_zone_gives_stops_the_replica(connection, database, rep
             "sql_log_bin = 0, time_zone = '+09:00'",
             f"ALTER TABLE {database}.t ADD other_time DATETIME AS (created) STORED",
         )
+
+
+@pytest.mark.parametrize("statement", ["DELETE FROM t", "UPDATE t SET other_time = DEFAULT"])
+def test_replica_finds_a_row_of_two_time_zones_by_its_key(connection, database, replica, statement):
+    create_row_of_two_time_zones(connection, database, replica)
+    run_with_setting(
+        replica,
+        "sql_log_bin = 0, time_zone = '+00:00'",
+        f"ALTER TABLE {database}.t ALGORITHM = COPY",
+    )
+    query(connection, statement)
+    wait_for_replica(replica, connection)
+    assert_equal_rows(connection, replica, database)
+
+
+def test_row_that_no_time_zone_gives_stops_the_replica(connection, database, replica):
+    create_row_of_two_time_zones(connection, database, replica)
     # With workers, the status has only the coordinator's message.
     run_statements(replica, "STOP REPLICA", "SET GLOBAL replica_parallel_workers = 0")
     run_statements(replica, "START REPLICA", "SET GLOBAL replica_parallel_workers = DEFAULT")
