@@ -153,6 +153,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A partitioned aggregator admits a dropped account (open)](bugs/open/partitioned-aggregator-admits-dropped-account.md)
 - [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
 - [Rare expressions with operands of unrelated types differ from MySQL (open)](bugs/open/rare-mixes-of-operand-types.md)
+- [Three rare definitions give other values on a replica or in a channel (open)](bugs/open/rare-values-differ-in-replication.md)
 - [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
 - [Without a master, a healthy pair cannot resolve a commit while two of its witnesses are down (open)](bugs/open/resolution-needs-witnesses.md)
 - [A solo leaf with two witnesses stops if one is down and the other restarts (open)](bugs/open/restarted-one-of-two-witnesses.md)

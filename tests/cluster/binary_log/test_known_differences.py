@@ -144,3 +144,32 @@ def test_replica_accepts_a_negative_difference_of_unsigned_columns(connection, r
     )
     assert_known_bug_fixed(result != [(1690,)], "the replica stops with error 1690")
     assert result == [(-1,)]
+
+
+RARE_VALUE_BUG = known_bug("journal/bugs/open/rare-values-differ-in-replication.md")
+
+
+@RARE_VALUE_BUG
+@pytest.mark.parametrize(
+    "definition", ["YEAR AS (at) STORED", "DATE AS (STR_TO_DATE(text, '%Y-%m-%d')) STORED"]
+)
+def test_replica_computes_the_same_stored_date(connection, replica, definition):
+    for statement in [
+        f"CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMP, text CHAR(10), value {definition})",
+        "SET sql_mode = 'NO_ZERO_DATE,NO_ZERO_IN_DATE'",
+        "INSERT INTO t (id, at, text) VALUES (1, '2024-01-01', '2024-00-00')",
+    ]:
+        query(connection, statement)
+    wait_for_replica(replica, connection)
+    select = "SELECT CONCAT(value) FROM t"
+    expected, actual = query(connection, select), query(replica, select)
+    assert_known_bug_fixed(actual == expected, f"the replica has {actual} instead of {expected}")
+
+
+@RARE_VALUE_BUG
+def test_channel_stores_a_member_that_its_character_set_lacks(source, connection):
+    query(source, "CREATE TABLE t (id INT PRIMARY KEY, value ENUM('ł', 'b') CHARSET latin1)")
+    query(source, "INSERT INTO t VALUES (1, 1)")
+    wait_for_replica(connection, source)
+    expected, actual = (query(server, "SELECT value FROM t") for server in (source, connection))
+    assert_known_bug_fixed(actual == expected, f"the channel has {actual} instead of {expected}")
