@@ -311,3 +311,22 @@ Three independent model-run tests examined commit cc94f8ba, and six more attacke
 | The fixes | Their code, and runs beside nodes of 0.4.0 | At least 17 regressions, all but one of which were repaired |
 
 The machine was overloaded, so these tests say nothing about time limits. The repairs were not attacked again.
+
+### The fourth check of release 0.4.1
+
+Three independent model-run tests examined commit ce19ebfa, and six more attacked earlier fixes and those that followed.
+
+| Part | Work | Result |
+|---|---|---|
+| Client histories | 112,000 statements and 2,200 snapshots against an exact model, under 124 faults; 57 rounds of `FORCE` | 5 bugs, all on nearly full disks |
+| Drivers and connectors | 64,700 transactions of four drivers under 25 faults; 45,000 queries around changes of daylight saving time | 7 bugs, three of them regressions |
+| Operator's tools | The README and the package; 8 rolling upgrades from the 0.4.0 binary; 3.1 million rows that four releases wrote | 5 bugs |
+| The fixes | Their code, and runs beside nodes of 0.4.0 | At least 8 regressions, one of which could lose rows. Two small ones are open |
+
+No test found a lost acknowledged write on that commit. The machine was overloaded, so these tests say nothing about time limits.
+
+These leads have not been examined:
+
+- The check of the archive's log objects only warns about an aborted transfer, which is how MinIO reports a damaged object.
+- On full disks, a RocksDB leaf once reached 0 MiB free without exiting, and an LSM leaf seemed to stay without replicas.
+- The timer of the warning of `REMOVE LEAF` restarts with each change of a partition. One such command gave no warning for 100 s.

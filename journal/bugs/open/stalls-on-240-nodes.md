@@ -34,8 +34,12 @@ overloaded master sooner, and one pre-vote at a time, which did not shorten its 
 | `heavy-sorts`, `heavy-locking-reads` | e98bcf9 | **0.26 s each,** against a limit of 0.25 s. On an idle machine and 36ab33d, 0.15 and 0.16 s |
 | `heavy-batch-lookups` | 36ab33d | **0.33 s** on an idle machine. The cause has not been examined |
 
+A sampler of CPU time found no turn of over 25 ms on a SQL thread or a leaf's shard thread during the loads of `heavy-batch-lookups` on 100
+leaves, and of `heavy-sorts` and `heavy-large-transactions` on 60. So their gaps are probably waits for a core or the shared disk. That was not measured.
+
 **Failed attempts.** For `heavy-idle-transactions`, a limit of 4,096 rollbacks per tick showed no gain. Freeing their rows on a
 worker raised the gap from 0.16 s to between 0.20 and 0.40 s, in three runs each at a load average of about 30. Both were dropped.
 
 **Tests.** `MapDeltaTest.VersionsShareTheirUnchangedPartitions` and
-`FailureDetectionTest.FailoverDoesNotSendTheWholeMapToTheVoters`. The gap in `test_heavy_client_disturbs_no_others` is an expected failure.
+`FailureDetectionTest.FailoverDoesNotSendTheWholeMapToTheVoters`. The gap in `test_heavy_client_disturbs_no_others` is an expected failure,
+and one of 2 s fails that test.
