@@ -9,7 +9,8 @@
 **Fix.** A copy also counts as lost after three failed reads at one offset, in checks that could list the archive and read its owner file.
 That rule applies to the replacement only after a successful read, so storage that can read no copy causes only one renewal.
 
-**Cost.** An outage of the reads alone that lasts over a minute can cause one more copy of each partition.
+**Cost.** An outage of the reads alone that lasts over a minute can cause one more copy of each partition. Storage that fails only the reads
+beyond the first 8 MiB of every copy causes a renewal every 150 s while that lasts, because the first check of each replacement succeeds.
 
 **Limits.** The check of log objects still only warns of a failed read, because it would record a gap.
 
