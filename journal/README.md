@@ -45,6 +45,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Failover time](design/failover-time.md)
 - [Failure detection](design/failure-detection.md)
 - [Fewer partitions and rounds for each read](design/fan-out.md)
+- [The fault figures of release 0.3.0](design/fault-figures-of-0.3.0.md)
 - [A takeover fences all witnesses](design/fence-quorum.md)
 - [Deciding and reporting transactions after FORCE](design/forced-transactions.md)
 - [Full-text indexes are local, and rows are ranked from their text](design/fulltext-index.md)

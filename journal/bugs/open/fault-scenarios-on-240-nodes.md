@@ -20,6 +20,16 @@ On the idle machine, commit 3107ea79 then ran each once, in one cluster. The thr
 of 0.33, 0.28 and 0.66 s, at 89, 98 and 80% of the memory limit and without errors. The others passed. `leaf-old-disk-forced` had an
 outage of 6.9 s. The run took 18 minutes and about 25 GB of disk.
 
+Commit a8c90c6f then ran the 90 scenarios of faults in 42 minutes on the idle machine. No write was lost in 5.5 million operations, and 17 scenarios passed.
+
+- **71 failed only because replicas were dropped after the recovery,** which the checker had not reported before. Nearly all leaves dropped theirs at one moment, 2 to 4 s
+  before a scenario's end, when the checker runs `CHECK REPLICAS`. In the one case that was sampled, its uncached reads kept 256 requests in the shared disk's queue for
+  3.5 s, and flushes fell from about 2,400 to 40 per second. Nothing paces those reads. Whether they do that to a leaf with a disk of its own was not measured.
+- **`leaf-old-disk-forced` had an outage of 68 s,** beside the tables of 77 earlier scenarios. It had 6.9 s in the run of ten scenarios.
+- **`disk-stall` was aborted** by the timeout of a query after its history had been checked, probably `CHECK REPLICAS`. Replicas kept being dropped meanwhile.
+
+No fix was tried for these three.
+
 **Causes.** The checker's clients rewrite 32 rows of one pair over a thousand times per second, and each write lengthens its
 row. In a long scenario, they are the heaviest writers. That probably filled the [history of
 snapshots](../fixed/limits/snapshot-history-memory.md), which now has a limit. It also stalls the row stores of that pair, where a memtable has 2 MiB:
