@@ -28,7 +28,8 @@ Commit a8c90c6f then ran the 90 scenarios of faults in 42 minutes on the idle ma
 - **`leaf-old-disk-forced` had an outage of 68 s,** beside the tables of 77 earlier scenarios. It had 6.9 s in the run of ten scenarios.
 - **`disk-stall` was aborted** by the timeout of a query after its history had been checked, probably `CHECK REPLICAS`. Replicas kept being dropped meanwhile.
 
-No fix was tried for these three.
+In a new cluster, 5 of the 19 scenarios with statements of their own passed, without a lost write in 1.5 million operations. The other 14 dropped replicas in the
+same way. In `auto-increment`, one read on another partition also got error 1213, "the transaction's snapshot is not available". No fix was tried for any of these.
 
 **Causes.** The checker's clients rewrite 32 rows of one pair over a thousand times per second, and each write lengthens its
 row. In a long scenario, they are the heaviest writers. That probably filled the [history of
