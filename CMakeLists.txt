@@ -9,9 +9,13 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 set(TWINLEAF_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+# Unity batches include their files by absolute paths, which must not reach __FILE__.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports false positives in std::string and std::optional for these two.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+  # It takes the files of a unity batch for headers.
+  add_compile_options(-Wno-subobject-linkage)
   if(TWINLEAF_SANITIZERS)
     # Fewer garbage collections save a fifth of the compile time, for up to 500 MB in each job.
     add_compile_options(--param=ggc-min-heapsize=500000)

@@ -25,7 +25,7 @@ using std::chrono::steady_clock;
 constexpr uint32_t kConnectionsPerProcess = 4000;
 constexpr uint32_t kClosedLoopConnectionsPerProcess = 32;
 constexpr double kRatePerProcess = 15000;
-constexpr auto kPollPeriod = std::chrono::milliseconds(10);
+constexpr auto kProgressPollPeriod = std::chrono::milliseconds(10);
 
 std::atomic<bool> is_interrupted = false;
 
@@ -99,7 +99,7 @@ Status WaitForConnections(const Options& options, const SharedState::Control& co
     if (is_interrupted || waitpid(-1, nullptr, WNOHANG) > 0) {
       return MakeError(errors::kNetwork, "the workers did not open all connections");
     }
-    std::this_thread::sleep_for(kPollPeriod);
+    std::this_thread::sleep_for(kProgressPollPeriod);
   }
   return OkStatus();
 }

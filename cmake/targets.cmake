@@ -29,6 +29,8 @@ function(twinleaf_add_library name)
       DEPENDS ${PROJECT_SOURCE_DIR}/src/${proto_file})
     list(APPEND generated_files ${stem}.cc ${stem}.h)
   endforeach()
+  # Each generated file defines the same static names.
+  set_source_files_properties(${generated_files} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   if(NOT "${sources};${generated_files}" MATCHES "\\.cc(;|$)")
     add_library(twinleaf_${name} INTERFACE)
     target_link_libraries(twinleaf_${name} INTERFACE ${ARGN})

@@ -24,7 +24,7 @@ std::string GetPath(const ArchiveFiles& files, const LogGap& gap) {
                      gap.first_lsn, gap.last_lsn);
 }
 
-std::optional<LogGap> ParseFileName(const std::string& name) {
+std::optional<LogGap> ParseGapFileName(const std::string& name) {
   const std::vector<std::string> fields = absl::StrSplit(name, '-');
   LogGap gap;
   const bool is_valid = fields.size() == 4 && absl::SimpleAtoi(fields[0], &gap.partition) &&
@@ -53,7 +53,7 @@ StatusOr<std::set<LogGap>> ReadGapList(const ArchiveFiles& files) {
     TL_ASSIGN_OR_RETURN(const std::vector<std::string> names,
                         files.location().ListDirectory(GetDirectory(files)));
     for (const std::string& name : names) {
-      if (const std::optional<LogGap> gap = ParseFileName(name)) gaps.insert(*gap);
+      if (const std::optional<LogGap> gap = ParseGapFileName(name)) gaps.insert(*gap);
     }
     return OkStatus();
   }));

@@ -15,7 +15,7 @@
 namespace twinleaf::archive {
 namespace {
 
-constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kLogArchive>();
+constexpr uint32_t kObjectFormatVersion = GetConstantFormatVersion<StoredFormat::kLogArchive>();
 // The format version, and the size and the checksum of a block.
 constexpr size_t kHeaderSize = 2 * sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kVerificationReadSize = size_t{256} << 10;
@@ -35,9 +35,9 @@ StatusOr<BlockHeader> ReadBlockHeader(io::File& file, uint64_t offset) {
   ByteReader reader(bytes);
   const auto version = reader.ReadFixed<uint32_t>();
   const BlockHeader header{reader.ReadFixed<uint32_t>(), reader.ReadFixed<uint64_t>()};
-  if (reader.ok() && version != kFormatVersion) {
+  if (reader.ok() && version != kObjectFormatVersion) {
     return MakeError(errors::kUnsupported, "it has format version {}, expected {}", version,
-                     kFormatVersion);
+                     kObjectFormatVersion);
   }
   TL_ASSIGN_OR_RETURN(const uint64_t file_size, file.GetSize());
   if (reader.ok() && offset + kHeaderSize + header.payload_size <= file_size) return header;
@@ -80,7 +80,7 @@ std::string EncodeBlock(std::string_view bytes) {
   access::AppendCompressed(bytes, &payload);
   std::string block;
   ByteWriter writer(&block);
-  writer.WriteFixed(kFormatVersion);
+  writer.WriteFixed(kObjectFormatVersion);
   writer.WriteFixed(static_cast<uint32_t>(payload.size()));
   writer.WriteFixed(ComputeChecksum(payload));
   writer.WriteRaw(payload);

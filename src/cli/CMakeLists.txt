@@ -2,6 +2,7 @@ twinleaf_add_library(cli twinleaf_monitoring twinleaf_node nlohmann_json::nlohma
                      tomlplusplus::tomlplusplus)
 
 add_executable(twinleaf main.cc)
+set_target_properties(twinleaf PROPERTIES UNITY_BUILD OFF)
 target_link_libraries(twinleaf PRIVATE twinleaf_cli absl::failure_signal_handler absl::symbolize)
 if(NOT TWINLEAF_SANITIZERS)
   target_link_libraries(twinleaf PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${JEMALLOC_LIBRARY}>")

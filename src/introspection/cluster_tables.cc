@@ -255,7 +255,7 @@ void GenerateMaterializedViews(MetadataSource& source, RowWriter& writer) {
   }
 }
 
-constexpr VirtualTable kTables[] = {
+constexpr VirtualTable kClusterTables[] = {
     {"LEAVES",
      "NAME ADDRESS STATE ASSIGNMENT PARTNER FAILURE_DOMAIN PRIMARY_COUNT:int REPLICA_COUNT:int "
      "STALE_COPY_COUNT:int IS_VOTER MAP_VERSION:int CLOCK_OFFSET_MICROSECONDS:signed "
@@ -293,6 +293,6 @@ constexpr VirtualTable kTables[] = {
 
 }  // namespace
 
-std::span<const VirtualTable> GetClusterTables() { return kTables; }
+std::span<const VirtualTable> GetClusterTables() { return kClusterTables; }
 
 }  // namespace twinleaf::introspection

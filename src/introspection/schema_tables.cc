@@ -302,7 +302,7 @@ void GenerateViews(MetadataSource& source, RowWriter& writer) {
   }
 }
 
-constexpr VirtualTable kTables[] = {
+constexpr VirtualTable kSchemaTables[] = {
     {"SCHEMATA",
      "CATALOG_NAME:name SCHEMA_NAME:name DEFAULT_CHARACTER_SET_NAME DEFAULT_COLLATION_NAME "
      "SQL_PATH "
@@ -389,6 +389,6 @@ constexpr VirtualTable kTables[] = {
 
 }  // namespace
 
-std::span<const VirtualTable> GetSchemaTables() { return kTables; }
+std::span<const VirtualTable> GetSchemaTables() { return kSchemaTables; }
 
 }  // namespace twinleaf::introspection

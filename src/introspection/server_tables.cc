@@ -43,7 +43,7 @@ void GenerateEngines(MetadataSource& /*source*/, RowWriter& writer) {
 
 constexpr std::string_view kVariableColumns = "VARIABLE_NAME VARIABLE_VALUE";
 
-constexpr VirtualTable kTables[] = {
+constexpr VirtualTable kServerTables[] = {
     {"SESSION_VARIABLES", kVariableColumns, GenerateSessionRows<SessionTable::kSessionVariables>},
     {"GLOBAL_VARIABLES", kVariableColumns, GenerateSessionRows<SessionTable::kGlobalVariables>},
     {"SESSION_STATUS", kVariableColumns, GenerateSessionRows<SessionTable::kSessionStatus>},
@@ -93,6 +93,6 @@ constexpr VirtualTable kTables[] = {
 
 }  // namespace
 
-std::span<const VirtualTable> GetServerTables() { return kTables; }
+std::span<const VirtualTable> GetServerTables() { return kServerTables; }
 
 }  // namespace twinleaf::introspection

@@ -9,10 +9,10 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kWindowDuration = std::chrono::milliseconds(100);
+constexpr Duration kPacingWindowDuration = std::chrono::milliseconds(100);
 // A query that resumes late, as after any timer, may make up for this much.
 constexpr Duration kMaxCredit = std::chrono::microseconds(500);
-constexpr Duration kSliceDuration = std::chrono::microseconds(100);
+constexpr Duration kQuerySliceDuration = std::chrono::microseconds(100);
 // A query that takes longer between two calls has waited for the disk or for a core.
 constexpr Duration kMaxRunDuration = std::chrono::microseconds(500);
 
@@ -26,7 +26,7 @@ Duration QueryPacer::EndTimeSlice(MonotonicTime now, Duration slice_duration,
   if (*query_duration < max_short_duration) return {};
 
   const std::lock_guard lock(mutex_);
-  if (const Seconds window = now - window_start_time_; window >= kWindowDuration) {
+  if (const Seconds window = now - window_start_time_; window >= kPacingWindowDuration) {
     const auto request_count = static_cast<double>(request_count_.exchange(0));
     requests_per_second_ = request_count / window.count() / options_.thread_count;
     window_start_time_ = now;
@@ -48,7 +48,7 @@ void PacedQuery::AddRunTime(MonotonicTime now) {
 
 Duration PacedQuery::ChoosePause(MonotonicTime now, QueryPacer& pacer) {
   AddRunTime(now);
-  if (slice_duration_ < kSliceDuration) return {};
+  if (slice_duration_ < kQuerySliceDuration) return {};
   return pacer.EndTimeSlice(now, std::exchange(slice_duration_, {}), &query_duration_);
 }
 

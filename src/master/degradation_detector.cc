@@ -42,11 +42,11 @@ constexpr Duration kSlowLinkTimeout = milliseconds(2500);
 constexpr Duration kStorageFaultTimeout = seconds(3);
 // Both leaves of a pair apply the same writes, so too many writes stall both, but not in step.
 constexpr Duration kPartnerStorageFaultLifetime = seconds(10);
-constexpr Duration kReportLifetime = milliseconds(500);
+constexpr Duration kDegradationReportLifetime = milliseconds(500);
 
 // For how long a degraded node must be healthy. It doubles with each further degradation.
-constexpr Duration kInitialBackoff = seconds(2);
-constexpr int kMaxBackoffExponent = 7;
+constexpr Duration kInitialRecoveryBackoff = seconds(2);
+constexpr int kMaxRecoveryBackoffExponent = 7;
 constexpr Duration kBackoffResetTime = std::chrono::minutes(5);
 
 bool IsOutlier(uint64_t latency, uint64_t minimum, uint64_t baseline) {
@@ -224,7 +224,7 @@ DegradationDetector::Baseline DegradationDetector::GetBaseline(NodeId partner_id
 }
 
 bool DegradationDetector::HasRecentReport(const NodeRecord& record) const {
-  return record.report_time > now_ - kReportLifetime;
+  return record.report_time > now_ - kDegradationReportLifetime;
 }
 
 // A delay that several nodes have is that of a shared link, such as one between two sites.
@@ -346,7 +346,8 @@ std::string DegradationDetector::CheckRecovery(const ClusterState& state, const 
                  !HasSlowReads(health, baseline.health) && !HasSlowLink(health, baseline.health);
   }
   const Duration backoff =
-      kInitialBackoff * (1 << std::clamp(record.degradation_count - 1, 0, kMaxBackoffExponent));
+      kInitialRecoveryBackoff *
+      (1 << std::clamp(record.degradation_count - 1, 0, kMaxRecoveryBackoffExponent));
   if (record.timers.recovery.Update(is_healthy, now_) < backoff) return "";
   return fmt::format("has been healthy for {} s", backoff / seconds(1));
 }

@@ -5,10 +5,10 @@
 namespace twinleaf::membership {
 namespace {
 
-constexpr Duration kProbePeriod = std::chrono::milliseconds(500);
+constexpr Duration kReadProbePeriod = std::chrono::milliseconds(500);
 // A series ends at the first of these two limits.
 constexpr int kMaxReadCount = 64;
-constexpr Duration kMaxProbeDuration = std::chrono::milliseconds(300);
+constexpr Duration kMaxReadProbeDuration = std::chrono::milliseconds(300);
 
 }  // namespace
 
@@ -21,7 +21,7 @@ Status ReadProbe::OpenFile(const std::string& path) {
 
 void ReadProbe::Start(bool is_series) {
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
-  if (state_->file == nullptr || now < start_time_ + kProbePeriod ||
+  if (state_->file == nullptr || now < start_time_ + kReadProbePeriod ||
       state_->is_running.exchange(true)) {
     return;
   }
@@ -34,7 +34,8 @@ void ReadProbe::Start(bool is_series) {
 Duration ReadProbe::GetLatency() const {
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
   const MonotonicTime read_start_time = state_->read_start_time;
-  return read_start_time < now - kMaxProbeDuration ? now - read_start_time : state_->latency.load();
+  return read_start_time < now - kMaxReadProbeDuration ? now - read_start_time
+                                                       : state_->latency.load();
 }
 
 // The row store reports the errors of its own reads.
@@ -44,7 +45,7 @@ void ReadProbe::RunReads(const io::Clock& clock, int max_read_count, State& stat
   do {
     state.read_start_time = clock.GetMonotonicTime();
     total += state.file->MeasureReadLatency().value_or(Duration::zero());
-  } while (++read_count < max_read_count && total < kMaxProbeDuration);
+  } while (++read_count < max_read_count && total < kMaxReadProbeDuration);
   state.latency = total / read_count;
   state.read_start_time = MonotonicTime::max();
   state.is_running = false;

@@ -1,5 +1,7 @@
 #include "storage/entry_tree.h"
 
+#include <absl/base/optimization.h>
+
 #include <algorithm>
 #include <cstring>
 #include <memory>
@@ -14,7 +16,6 @@ namespace twinleaf::storage {
 namespace {
 
 constexpr size_t kPrefixWordCount = 3;
-constexpr size_t kCacheLineSize = 64;
 constexpr size_t kMaxVarint32Size = 5;
 
 // A field that the writer changes while readers read it. Release stores and acquire loads order it
@@ -80,7 +81,7 @@ struct EntryTree::Node {
   // Returns the index of the first slot from `first` on that is not before `key`.
   size_t FindLowerBound(const Key& key, size_t first) const {
     const auto* bytes = reinterpret_cast<const char*>(this);
-    for (size_t offset = 0; offset < sizeof(Node); offset += kCacheLineSize) {
+    for (size_t offset = 0; offset < sizeof(Node); offset += ABSL_CACHELINE_SIZE) {
       __builtin_prefetch(bytes + offset);
     }
     size_t end = count.get();

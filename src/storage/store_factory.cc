@@ -11,13 +11,13 @@
 namespace twinleaf::storage {
 namespace {
 
-constexpr size_t kMebibyte = size_t{1} << 20;
+constexpr size_t kBytesPerMebibyte = size_t{1} << 20;
 // The program, its threads and its buffers, which do not shrink with the memory limit.
-constexpr size_t kFixedMemorySize = 64 * kMebibyte;
+constexpr size_t kFixedMemorySize = 64 * kBytesPerMebibyte;
 // For memory limits under 128 MiB, which the fixed memory and the statements can exceed anyway.
-constexpr size_t kMinStoreMemorySize = 20 * kMebibyte;
+constexpr size_t kMinStoreMemorySize = 20 * kBytesPerMebibyte;
 // With one write buffer, the disk space that a shard keeps free: two segments of the log.
-constexpr size_t kReservedLogSize = 32 * kMebibyte;
+constexpr size_t kReservedLogSize = 32 * kBytesPerMebibyte;
 constexpr Duration kSpaceCheckPeriod = std::chrono::milliseconds(2);
 
 // Returns what the stores of a leaf may take together. The rest is for statements and messages.
@@ -44,9 +44,9 @@ StoreSizes::StoreSizes(size_t memory_limit, size_t shard_count, size_t write_buf
   const size_t total_size = GetStoreMemorySize(memory_limit);
   // Indexes and filters take about a fiftieth of the files' size. Under a large limit they get
   // the share that the write buffers no longer need.
-  block_cache_size = total_size / (total_size < 2048 * kMebibyte ? 5 : 3);
+  block_cache_size = total_size / (total_size < 2048 * kBytesPerMebibyte ? 5 : 3);
   const size_t shard_size = (total_size - block_cache_size) / shard_count;
-  write_buffer_size = std::clamp(shard_size / 10, kMebibyte, 64 * kMebibyte);
+  write_buffer_size = std::clamp(shard_size / 10, kBytesPerMebibyte, 64 * kBytesPerMebibyte);
   row_cache_size = shard_size - std::min(shard_size, write_buffer_count * write_buffer_size);
   reserved_disk_size = shard_count * (kReservedLogSize + write_buffer_size);
 }

@@ -21,7 +21,7 @@
 namespace twinleaf {
 namespace {
 
-constexpr uint8_t kNullTag = 0;
+constexpr uint8_t kNullKeyTag = 0;
 constexpr uint8_t kPresentTag = 1;
 constexpr uint8_t kZeroIntegerTag = 0x80;
 enum DecimalTag : uint8_t { kNegativeDecimal = 1, kZeroDecimal = 2, kPositiveDecimal = 3 };
@@ -120,7 +120,7 @@ void AppendKeyPart(const Value& value, const DataType& type, SortOrder order, st
   const size_t start = key->size();
   switch (value.kind()) {
     case ValueKind::kNull:
-      key->push_back(kNullTag);
+      key->push_back(kNullKeyTag);
       break;
     case ValueKind::kDouble: {
       const auto bits = std::bit_cast<uint64_t>(value.GetDouble() + 0.0);  // -0 becomes 0.

@@ -31,7 +31,7 @@ namespace {
 using namespace std::chrono_literals;
 using binlog::SourceTransaction;
 
-constexpr Duration kPollPeriod = 10ms;
+constexpr Duration kChannelPollPeriod = 10ms;
 constexpr Duration kReconnectDelay = 500ms;
 // Of the row events of one commit. A larger transaction of the source is not divided.
 constexpr size_t kMaxBatchSize = 256 << 10;
@@ -82,7 +82,7 @@ class ChannelApplier {
     definitions_.emplace(options, known_gtids, [this, should_continue]() -> Status {
       // The batch must not keep its locks while the source answers.
       TL_RETURN_IF_ERROR(CommitBatch());
-      io::SleepFiber(kPollPeriod);
+      io::SleepFiber(kChannelPollPeriod);
       return should_continue() ? OkStatus() : MakeError(errors::kRetryable, "The run has ended");
     });
     connection_.emplace(std::move(options), known_gtids);
@@ -98,7 +98,7 @@ class ChannelApplier {
         TL_RETURN_IF_ERROR(WriteLag(0s));
       }
       follows_heartbeat = !events.empty() && binlog::IsHeartbeat(events.back());
-      if (events.empty() || follows_heartbeat) io::SleepFiber(kPollPeriod);
+      if (events.empty() || follows_heartbeat) io::SleepFiber(kChannelPollPeriod);
     }
     return OkStatus();
   }

@@ -20,7 +20,7 @@ namespace {
 using locking::Mode;
 using locking::ResourceSet;
 
-constexpr Duration kPollPeriod = std::chrono::milliseconds(100);
+constexpr Duration kLockPollPeriod = std::chrono::milliseconds(100);
 constexpr Duration kExpirationPollPeriod = std::chrono::milliseconds(2);
 
 // A job can outlive its statement, and even its aggregator.
@@ -111,7 +111,7 @@ Status TableLocks::Acquire(Kind kind, const ResourceSet& resources) {
   for (const MonotonicTime deadline = ComputeDeadline();;) {
     TL_ASSIGN_OR_RETURN(bool has_job, HasConflictingJob(resources, thread));
     if (has_job) {
-      TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kPollPeriod, deadline));
+      TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kLockPollPeriod, deadline));
       continue;
     }
     auto held = std::make_unique<HeldLock>(this, kind, resources);
@@ -289,7 +289,7 @@ Status TableLocks::AdmitClusterWide(std::span<const planner::TableUse> uses, Res
     used_resources_->AddAll(accesses);
     if (!thread.lock_service().HasRemoteConflict(accesses)) return OkStatus();
     used_resources_->Clear();
-    TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kPollPeriod, deadline));
+    TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kLockPollPeriod, deadline));
   }
 }
 

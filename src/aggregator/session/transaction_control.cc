@@ -10,7 +10,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
-using Kind = sql::TransactionStatement::Kind;
+using TransactionStatementKind = sql::TransactionStatement::Kind;
 
 constexpr size_t kMaxSavepointCount = 4096;
 
@@ -73,7 +73,7 @@ Status TransactionControl::RunAtomically(absl::FunctionRef<Status()> write) {
 }
 
 Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
-  if (statement.kind == Kind::kBegin) {
+  if (statement.kind == TransactionStatementKind::kBegin) {
     has_dump_snapshot_ = false;
     if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
     if (statement.is_read_only) next_is_read_only_ = statement.is_read_only;
@@ -85,10 +85,11 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
     has_accessed_data_ = statement.with_consistent_snapshot;
     return statement.with_consistent_snapshot ? data_->AcquireTransactionSnapshot() : OkStatus();
   }
-  if (statement.kind != Kind::kCommit && statement.kind != Kind::kRollback) {
+  if (statement.kind != TransactionStatementKind::kCommit &&
+      statement.kind != TransactionStatementKind::kRollback) {
     return ExecuteSavepointStatement(statement);
   }
-  const bool is_commit = statement.kind == Kind::kCommit;
+  const bool is_commit = statement.kind == TransactionStatementKind::kCommit;
   if (!statement.and_chain) return EndTransaction(is_commit);
   has_dump_snapshot_ = false;
   if (!IsOpen()) {
@@ -148,8 +149,9 @@ Status TransactionControl::ConfigureNextTransaction(std::optional<access::Isolat
 
 Status TransactionControl::StartDumpSnapshot() {
   next_isolation_ = access::Isolation::kRepeatableRead;
-  TL_RETURN_IF_ERROR(
-      Execute({.kind = Kind::kBegin, .is_read_only = true, .with_consistent_snapshot = true}));
+  TL_RETURN_IF_ERROR(Execute({.kind = TransactionStatementKind::kBegin,
+                              .is_read_only = true,
+                              .with_consistent_snapshot = true}));
   has_dump_snapshot_ = true;
   return OkStatus();
 }
@@ -181,7 +183,7 @@ Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionState
   const auto found = std::ranges::find_if(savepoints_, [&](const Savepoint& savepoint) {
     return absl::EqualsIgnoreCase(savepoint.name, statement.savepoint);
   });
-  if (statement.kind == Kind::kSavepoint) {
+  if (statement.kind == TransactionStatementKind::kSavepoint) {
     if (found != savepoints_.end()) savepoints_.erase(found);
     if (savepoints_.size() == kMaxSavepointCount) {
       return MakeError(errors::kTransactionTooLarge, "A transaction can have at most {} savepoints",
@@ -200,7 +202,7 @@ Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionState
   if (found == savepoints_.end()) {
     return MakeError(errors::kUnknownSavepoint, "SAVEPOINT {} does not exist", statement.savepoint);
   }
-  if (statement.kind == Kind::kReleaseSavepoint) {
+  if (statement.kind == TransactionStatementKind::kReleaseSavepoint) {
     savepoints_.erase(found, savepoints_.end());
     return OkStatus();
   }

@@ -15,13 +15,13 @@
 namespace twinleaf::aggregator {
 namespace {
 
-using Kind = sql::AccountStatement::Kind;
+using AccountStatementKind = sql::AccountStatement::Kind;
 using AccountMap = std::map<std::string, Account>;
 
 constexpr size_t kMaxUserNameSize = 32;
 constexpr size_t kMaxHostSize = 255;
 constexpr size_t kMaxObjectNameLength = 64;
-// By Kind.
+// By AccountStatementKind.
 constexpr std::string_view kOperationNames[] = {"CREATE USER", "ALTER USER", "DROP USER", "GRANT",
                                                 "REVOKE"};
 
@@ -34,7 +34,7 @@ struct Target {
   bool has_plugin = false;
 };
 
-Status MakeOperationError(Kind kind, const Target& target, std::string_view cause) {
+Status MakeOperationError(AccountStatementKind kind, const Target& target, std::string_view cause) {
   return MakeError(errors::kAccountOperationFailed, "Operation {} failed for '{}'@'{}': {}",
                    kOperationNames[static_cast<size_t>(kind)], target.name, target.host, cause);
 }
@@ -88,7 +88,7 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
   }
   // REVOKE can still remove a longer name that an earlier release has stored.
   for (const std::string& name : {database, statement.object.name}) {
-    if (statement.kind == Kind::kGrant &&
+    if (statement.kind == AccountStatementKind::kGrant &&
         CountCharacters(name) - std::ranges::count(name, '\\') > kMaxObjectNameLength) {
       return MakeError(errors::kIdentifierTooLong, "Identifier name '{}' is too long", name);
     }
@@ -121,8 +121,8 @@ Status Authorize(const sql::AccountStatement& statement, const std::vector<Targe
     }
   }
   const bool is_own_password =
-      statement.kind == Kind::kAlterUser && !statement.requires_tls && !statement.is_locked &&
-      !statement.max_connection_count &&
+      statement.kind == AccountStatementKind::kAlterUser && !statement.requires_tls &&
+      !statement.is_locked && !statement.max_connection_count &&
       targets[0].secondary_password == sql::SecondaryPassword::kUnchanged && targets.size() == 1 &&
       targets[0].name == actor.name() && targets[0].host == actor.host();
   return is_own_password ? OkStatus() : CheckPrivileges(actor, privilege::kCreateUser);
@@ -131,13 +131,13 @@ Status Authorize(const sql::AccountStatement& statement, const std::vector<Targe
 // As in MySQL, REVOKE ALL ON *.* also removes the grants on databases and tables.
 bool RevokesAllGrants(const sql::AccountStatement& statement, const Account::Grant& grant) {
   return statement.revokes_all_objects ||
-         (statement.kind == Kind::kRevoke && grant.database() == kAnyObject &&
+         (statement.kind == AccountStatementKind::kRevoke && grant.database() == kAnyObject &&
           statement.privileges.front() == "ALL");
 }
 
 Status ApplyGrant(const sql::AccountStatement& statement, const Account::Grant& grant,
                   Account& account) {
-  if (statement.kind == Kind::kGrant) {
+  if (statement.kind == AccountStatementKind::kGrant) {
     AddGrant(grant, account);
     return OkStatus();
   }
@@ -188,12 +188,12 @@ Status ApplyToAccount(const sql::AccountStatement& statement, const Target& targ
                       const Account::Grant& grant, AccountMap& accounts) {
   const std::string key = MakeAccountKey(target.name, target.host);
   const bool exists = accounts.contains(key);
-  if (exists == (statement.kind == Kind::kCreateUser)) {
+  if (exists == (statement.kind == AccountStatementKind::kCreateUser)) {
     if (statement.has_existence_condition) return OkStatus();
     return MakeOperationError(statement.kind, target,
                               exists ? "the account exists" : "the account does not exist");
   }
-  if (statement.kind == Kind::kDropUser) {
+  if (statement.kind == AccountStatementKind::kDropUser) {
     accounts.erase(key);
     return OkStatus();
   }
@@ -204,7 +204,7 @@ Status ApplyToAccount(const sql::AccountStatement& statement, const Target& targ
   if (statement.is_locked) account.set_is_locked(*statement.is_locked);
   if (statement.max_connection_count)
     account.set_max_connection_count(*statement.max_connection_count);
-  if (statement.kind == Kind::kCreateUser) account.set_id(target.new_account_id);
+  if (statement.kind == AccountStatementKind::kCreateUser) account.set_id(target.new_account_id);
   for (const AccountName& name : ResolveAccountNames(statement.default_roles, account)) {
     const std::string role_key = MakeAccountKey(name.user, name.host);
     if (role_key == key || !accounts.contains(role_key)) {
@@ -239,7 +239,8 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
   TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
   TL_ASSIGN_OR_RETURN(std::vector<Target> targets, ResolveTargets(statement, session));
   Account::Grant grant;
-  if ((statement.kind == Kind::kGrant || statement.kind == Kind::kRevoke) &&
+  if ((statement.kind == AccountStatementKind::kGrant ||
+       statement.kind == AccountStatementKind::kRevoke) &&
       !statement.revokes_all_objects) {
     TL_ASSIGN_OR_RETURN(grant, ResolveGrant(statement, session));
   }
@@ -265,14 +266,14 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
                             !HasAdministrator(accounts, /*allows_tls=*/false);
     std::set<std::string> keys;
     for (const Target& target : targets) {
-      if (statement.kind != Kind::kCreateUser &&
-          (statement.kind != Kind::kGrant || target.password_record)) {
+      if (statement.kind != AccountStatementKind::kCreateUser &&
+          (statement.kind != AccountStatementKind::kGrant || target.password_record)) {
         TL_RETURN_IF_ERROR(
             metadata.accounts.CheckChangeIsAllowed(actor, {target.name, target.host}));
       }
       TL_RETURN_IF_ERROR(ApplyToAccount(statement, target, grant, accounts));
       keys.insert(MakeAccountKey(target.name, target.host));
-      if (statement.kind != Kind::kDropUser) continue;
+      if (statement.kind != AccountStatementKind::kDropUser) continue;
       for (auto& [key, account] : accounts) {
         if (RemoveRole({target.name, target.host}, account)) keys.insert(key);
       }

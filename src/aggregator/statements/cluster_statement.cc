@@ -20,7 +20,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
-using Kind = sql::ClusterStatement::Kind;
+using ClusterStatementKind = sql::ClusterStatement::Kind;
 
 constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
 constexpr Duration kChecksumPollInterval = std::chrono::milliseconds(5);
@@ -130,7 +130,7 @@ Status WaitUntilSettled(const sql::ClusterStatement& statement, const topology::
         deadline = thread.GetTime() + kProgressTimeout;
       }
       previous = map;
-      if (statement.is_forced && statement.kind == Kind::kAttachLeaf) {
+      if (statement.is_forced && statement.kind == ClusterStatementKind::kAttachLeaf) {
         ForceLaterRefusals(statement, before, thread);
       }
     }
@@ -240,7 +240,7 @@ Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange:
   SqlThread& thread = session.thread();
   topology::MapChange change;
   change.mutable_node()->set_action(action);
-  change.mutable_node()->set_role(statement.kind == Kind::kRemoveAggregator
+  change.mutable_node()->set_role(statement.kind == ClusterStatementKind::kRemoveAggregator
                                       ? topology::Node::AGGREGATOR
                                       : topology::Node::LEAF);
   change.mutable_node()->mutable_nodes()->Add(statement.nodes.begin(), statement.nodes.end());
@@ -311,40 +311,40 @@ Status SubmitCommand(const sql::ClusterStatement& statement, Session& session) {
   SqlThread& thread = session.thread();
   topology::MapChange change;
   switch (statement.kind) {
-    case Kind::kAddLeaf:
+    case ClusterStatementKind::kAddLeaf:
       return ChangeNodes(statement, topology::NodeChange::ADD, session);
-    case Kind::kRemoveAggregator:
+    case ClusterStatementKind::kRemoveAggregator:
       TL_RETURN_IF_ERROR(WaitForFailureDetection(statement, session));
       [[fallthrough]];
-    case Kind::kRemoveLeaf:
+    case ClusterStatementKind::kRemoveLeaf:
       return ChangeNodes(statement, topology::NodeChange::REMOVE, session);
-    case Kind::kDetachLeaf:
+    case ClusterStatementKind::kDetachLeaf:
       return ChangeNodes(statement, topology::NodeChange::DETACH, session);
-    case Kind::kAttachLeaf:
+    case ClusterStatementKind::kAttachLeaf:
       return ChangeNodes(statement, topology::NodeChange::ATTACH, session);
-    case Kind::kRebalancePartitions:
+    case ClusterStatementKind::kRebalancePartitions:
       change.mutable_rebalance();
       return thread.SubmitChange(std::move(change));
-    case Kind::kRestoreRedundancy:
+    case ClusterStatementKind::kRestoreRedundancy:
       change.mutable_restore_redundancy();
       return thread.SubmitChange(std::move(change));
-    case Kind::kFinalizeUpgrade:
+    case ClusterStatementKind::kFinalizeUpgrade:
       change.mutable_finalize_upgrade();
       return thread.SubmitChange(std::move(change));
-    case Kind::kSetAsMaster:
+    case ClusterStatementKind::kSetAsMaster:
       TL_RETURN_IF_ERROR(statement.is_forced ? ForceElection(thread)
                                              : BecomeMaster(thread, /*is_forced=*/false));
       WaitForMasterHeartbeat(session);
       return OkStatus();
-    case Kind::kStartStandby:
+    case ClusterStatementKind::kStartStandby:
       return StartStandby(statement.location, session);
-    case Kind::kPromoteStandby:
+    case ClusterStatementKind::kPromoteStandby:
       return PromoteStandby(session);
-    case Kind::kCheckReplicas:
-    case Kind::kReloadTls:
-    case Kind::kShowLogArchive:
-    case Kind::kShowStandbyStatus:
-    case Kind::kRotatePasswordKey:
+    case ClusterStatementKind::kCheckReplicas:
+    case ClusterStatementKind::kReloadTls:
+    case ClusterStatementKind::kShowLogArchive:
+    case ClusterStatementKind::kShowStandbyStatus:
+    case ClusterStatementKind::kRotatePasswordKey:
       break;
   }
   return OkStatus();
@@ -353,7 +353,8 @@ Status SubmitCommand(const sql::ClusterStatement& statement, Session& session) {
 // Returns whether a node that `statement` removes from `before` has started to leave in `after`.
 bool HasRemovalStarted(const sql::ClusterStatement& statement, const topology::ClusterMap& before,
                        const topology::ClusterMap& after) {
-  if (statement.kind != Kind::kRemoveLeaf && statement.kind != Kind::kRemoveAggregator)
+  if (statement.kind != ClusterStatementKind::kRemoveLeaf &&
+      statement.kind != ClusterStatementKind::kRemoveAggregator)
     return false;
   return std::ranges::any_of(before.state().nodes(), [&](const topology::Node& node) {
     const topology::Node* current = after.FindNode(node.id());
@@ -392,35 +393,40 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   Session& session = request.session;
   // These two can be the remedy for an aggregator that reaches no other node.
   if (Status status = session.ConfirmAccount();
-      !status.ok() && statement.kind != Kind::kSetAsMaster && statement.kind != Kind::kReloadTls) {
+      !status.ok() && statement.kind != ClusterStatementKind::kSetAsMaster &&
+      statement.kind != ClusterStatementKind::kReloadTls) {
     return status;
   }
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(
       [&] { return CheckPrivileges(session.account(), privilege::kSuper); }));
   if (statement.is_explain) {
-    if (statement.kind == Kind::kRebalancePartitions) return ExplainRebalance(request);
+    if (statement.kind == ClusterStatementKind::kRebalancePartitions)
+      return ExplainRebalance(request);
     return MakeUnsupportedError("EXPLAIN of cluster statements other than REBALANCE PARTITIONS");
   }
-  if (statement.kind == Kind::kShowLogArchive) return ShowLogArchive(request);
-  if (statement.kind == Kind::kShowStandbyStatus) return ShowStandbyStatus(request);
+  if (statement.kind == ClusterStatementKind::kShowLogArchive) return ShowLogArchive(request);
+  if (statement.kind == ClusterStatementKind::kShowStandbyStatus) return ShowStandbyStatus(request);
   TL_RETURN_IF_ERROR(session.transaction().Commit());
-  if (statement.kind == Kind::kCheckReplicas) return CheckReplicas(request);
-  if (statement.kind == Kind::kReloadTls) return ReloadCertificate(session);
-  if (statement.kind == Kind::kRotatePasswordKey) return ReencryptPasswords(session);
+  if (statement.kind == ClusterStatementKind::kCheckReplicas) return CheckReplicas(request);
+  if (statement.kind == ClusterStatementKind::kReloadTls) return ReloadCertificate(session);
+  if (statement.kind == ClusterStatementKind::kRotatePasswordKey)
+    return ReencryptPasswords(session);
   const topology::ClusterMapPointer before = session.thread().control().GetMap();
   const uint64_t start_timestamp = session.thread().data_client().ReadClock();
   TL_RETURN_IF_ERROR(RunCommand(statement, session));
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),
                session.statement_text());
-  if (statement.kind == Kind::kFinalizeUpgrade) return WaitForClusterVersion(session);
-  if (statement.kind == Kind::kRemoveAggregator) return WaitForMapToSpread(session);
-  if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kStartStandby ||
-      statement.kind == Kind::kPromoteStandby) {
+  if (statement.kind == ClusterStatementKind::kFinalizeUpgrade)
+    return WaitForClusterVersion(session);
+  if (statement.kind == ClusterStatementKind::kRemoveAggregator) return WaitForMapToSpread(session);
+  if (statement.kind == ClusterStatementKind::kSetAsMaster ||
+      statement.kind == ClusterStatementKind::kStartStandby ||
+      statement.kind == ClusterStatementKind::kPromoteStandby) {
     return OkStatus();
   }
   TL_RETURN_IF_ERROR(WaitUntilSettled(statement, *before, session));
   if (statement.is_forced) AddRepairWarnings(before->version(), session);
-  if (statement.kind != Kind::kRemoveLeaf || statement.is_forced) return OkStatus();
+  if (statement.kind != ClusterStatementKind::kRemoveLeaf || statement.is_forced) return OkStatus();
   TL_RETURN_IF_ERROR(WaitForBinaryLogToLeave(statement, session));
   return WaitForLogOfRemovedLeaves(*before, start_timestamp, session);
 }

@@ -24,7 +24,7 @@ namespace {
 constexpr size_t kMinJobBatchCount = 16;
 // The batches that are read ahead take an eighth of a small memory budget.
 constexpr size_t kBatchesPerMemoryBudget = 8 * kMinJobBatchCount;
-constexpr Duration kElectionTimeout = std::chrono::seconds(10);
+constexpr Duration kLoadElectionTimeout = std::chrono::seconds(10);
 
 // A batch is one parallel write to all partitions. It gives each of them a few hundred rows.
 size_t ChooseBatchSize(const catalog::Table& table, uint32_t partition_count) {
@@ -212,7 +212,7 @@ StatusOr<std::optional<execution::StatementResult>> LoadAsJob(const sql::Stateme
     auto total = run_job(statement, current, batches, request);
     if (HasErrorCode(total.status(), errors::kNoMaster) && !batches.has_returned_batch()) {
       const MonotonicTime now = session.thread().GetTime();
-      election_deadline = std::min(election_deadline, now + kElectionTimeout);
+      election_deadline = std::min(election_deadline, now + kLoadElectionTimeout);
       if (now < election_deadline &&
           !session.thread().control().GetMap()->state().settings().is_election_manual()) {
         TL_RETURN_IF_ERROR(session.Sleep(ddl::kRetryDelay));

@@ -16,7 +16,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
-using Kind = TableLocks::Kind;
+using TableLockKind = TableLocks::Kind;
 using Lock = sql::LockTablesStatement::Lock;
 using locking::Mode;
 using locking::ResourceSet;
@@ -113,18 +113,18 @@ Status LockTables(const std::vector<Lock>& locks, bool allows_views, Session& se
   TableLocks& table_locks = session.table_locks();
   while (true) {
     TL_ASSIGN_OR_RETURN(LockScope scope, ResolveCurrentScope(locks, allows_views, session));
-    TL_RETURN_IF_ERROR(table_locks.Acquire(Kind::kTables, scope.locked));
+    TL_RETURN_IF_ERROR(table_locks.Acquire(TableLockKind::kTables, scope.locked));
     // The lock may have waited for a change of these names, or of their foreign keys.
     if (ResolveScope(locks, allows_views, session).value_or(LockScope()) == scope) {
       table_locks.set_permitted_resources(std::move(scope.permitted), std::move(scope.aliases));
       return OkStatus();
     }
-    table_locks.Release(Kind::kTables);
+    table_locks.Release(TableLockKind::kTables);
   }
 }
 
 // Does nothing if the session has the lock of `kind`.
-Status LockForReading(Kind kind, locking::Resource resource, Session& session) {
+Status LockForReading(TableLockKind kind, locking::Resource resource, Session& session) {
   if (session.table_locks().Holds(kind)) return OkStatus();
   ResourceSet resources;
   resources.Add(resource, Mode::kRead);
@@ -132,11 +132,11 @@ Status LockForReading(Kind kind, locking::Resource resource, Session& session) {
 }
 
 // Fails if the lock of `kind` has not held until now. Releasing table locks commits.
-Status Unlock(Kind kind, Session& session) {
+Status Unlock(TableLockKind kind, Session& session) {
   TableLocks& table_locks = session.table_locks();
   if (!table_locks.Holds(kind)) return OkStatus();
   TL_RETURN_IF_ERROR(table_locks.Confirm(kind));
-  Status status = kind == Kind::kTables ? session.transaction().Commit() : OkStatus();
+  Status status = kind == TableLockKind::kTables ? session.transaction().Commit() : OkStatus();
   table_locks.Release(kind);
   return status;
 }
@@ -174,7 +174,7 @@ Status StartDumpSnapshot(const std::vector<Lock>& locks, Session& session) {
 
 // There is nothing to flush, but MySQL refuses the statement under a lock for reading.
 Status CheckFlushedTables(const std::vector<sql::TableName>& tables, Session& session) {
-  if (!session.table_locks().Holds(Kind::kTables)) return OkStatus();
+  if (!session.table_locks().Holds(TableLockKind::kTables)) return OkStatus();
   if (tables.empty()) return session.table_locks().CheckHasOnlyWriteLocks();
   std::vector<planner::TableUse> uses;
   for (const sql::TableName& table : tables) {
@@ -191,8 +191,8 @@ Status ExecuteStatement(const sql::LockTablesStatement& statement, const Request
   TransactionControl& transaction = session.transaction();
   TL_RETURN_IF_ERROR(CheckAliases(statement.locks, session));
   TL_RETURN_IF_ERROR(transaction.EndDumpSnapshot());
-  TL_RETURN_IF_ERROR(Unlock(Kind::kTables, session));
-  if (statement.locks.empty()) return Unlock(Kind::kGlobal, session);
+  TL_RETURN_IF_ERROR(Unlock(TableLockKind::kTables, session));
+  if (statement.locks.empty()) return Unlock(TableLockKind::kGlobal, session);
 
   if (std::ranges::any_of(statement.locks, &Lock::is_write)) {
     TL_RETURN_IF_ERROR(transaction.PrepareDefinitionChange());
@@ -204,7 +204,7 @@ Status ExecuteStatement(const sql::LockTablesStatement& statement, const Request
     if (std::ranges::any_of(statement.locks, is_permanent_write)) {
       TL_RETURN_IF_ERROR(session.CheckServerIsWritable());
     }
-    if (session.table_locks().Holds(Kind::kGlobal)) return MakeConflictingReadLockError();
+    if (session.table_locks().Holds(TableLockKind::kGlobal)) return MakeConflictingReadLockError();
   }
   TL_RETURN_IF_ERROR(transaction.Commit());
   if (session.identity().is_dump_program && std::ranges::all_of(statement.locks, &Lock::is_local)) {
@@ -215,9 +215,9 @@ Status ExecuteStatement(const sql::LockTablesStatement& statement, const Request
 
 Status ExecuteStatement(const sql::LockInstanceStatement& statement, const Request& request) {
   Session& session = request.session;
-  if (statement.is_unlock) return Unlock(Kind::kBackup, session);
+  if (statement.is_unlock) return Unlock(TableLockKind::kBackup, session);
   TL_RETURN_IF_ERROR(CheckGlobalPrivilege(privilege::kBackupAdmin, session));
-  return LockForReading(Kind::kBackup, locking::kDefinitions, session);
+  return LockForReading(TableLockKind::kBackup, locking::kDefinitions, session);
 }
 
 Status ExecuteStatement(const sql::FlushStatement& statement, const Request& request) {
@@ -226,9 +226,9 @@ Status ExecuteStatement(const sql::FlushStatement& statement, const Request& req
   if (!statement.tables) return OkStatus();
   if (!statement.with_read_lock) return CheckFlushedTables(*statement.tables, session);
   TL_RETURN_IF_ERROR(CheckGlobalPrivilege(privilege::kReload, session));
-  if (session.table_locks().Holds(Kind::kTables)) return MakeLockedTablesError();
+  if (session.table_locks().Holds(TableLockKind::kTables)) return MakeLockedTablesError();
   if (statement.tables->empty()) {
-    return LockForReading(Kind::kGlobal, locking::kAllResources, session);
+    return LockForReading(TableLockKind::kGlobal, locking::kAllResources, session);
   }
   std::vector<Lock> locks;
   for (const sql::TableName& table : *statement.tables) locks.push_back({table});
@@ -240,14 +240,14 @@ Status ExecuteStatement(const sql::TransactionStatement& statement, const Reques
   TransactionControl& transaction = request.session.transaction();
   const bool begins =
       statement.kind == sql::TransactionStatement::Kind::kBegin || statement.and_chain;
-  if (!begins || !table_locks.Holds(Kind::kTables)) [[likely]] {
+  if (!begins || !table_locks.Holds(TableLockKind::kTables)) [[likely]] {
     return transaction.Execute(statement);
   }
   // A new transaction releases the table locks, after it has taken its snapshot under them.
-  TL_RETURN_IF_ERROR(table_locks.Confirm(Kind::kTables));
+  TL_RETURN_IF_ERROR(table_locks.Confirm(TableLockKind::kTables));
   Status status = transaction.Execute(statement);
   if (statement.with_consistent_snapshot) status.Update(table_locks.CheckValidity());
-  table_locks.Release(Kind::kTables);
+  table_locks.Release(TableLockKind::kTables);
   return status;
 }
 

@@ -13,7 +13,7 @@ namespace {
 // A shorter statement is likely to find its own plan in the cache the next time.
 constexpr size_t kMinLiteralCount = 256;
 // MySQL has special rules for an INSERT of one row.
-constexpr uint32_t kMinRowCount = 2;
+constexpr uint32_t kMinInsertRowCount = 2;
 
 bool IsKeyword(const sql::Token& token, const char* keyword) {
   return token.kind == sql::TokenKind::kWord &&
@@ -88,7 +88,7 @@ class InsertReducer {
     row_end_ = GetOffset(token) + 1;
     const Shape new_shape{shape_count_, static_cast<uint32_t>(result_.literals.size())};
     const auto [entry, is_new] = shapes_.try_emplace(signature_, new_shape);
-    if (is_new || shape_count_ < kMinRowCount) {
+    if (is_new || shape_count_ < kMinInsertRowCount) {
       entry->second = new_shape;
       result_.text.append(shape_count_++ == 0 ? " " : ",");
       result_.text.append(text_.substr(row_begin, row_end_ - row_begin));

@@ -8,7 +8,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
-using Kind = sql::RoleStatement::Kind;
+using RoleStatementKind = sql::RoleStatement::Kind;
 
 StatusOr<const Account*> GetAccount(const AccountDirectory& directory, const AccountName& name) {
   if (const Account* account = directory.Find(name.user, name.host)) return account;
@@ -27,8 +27,9 @@ StatusOr<RoleSet> SelectRoles(const sql::RoleStatement& statement, const RoleSet
   return roles;
 }
 
-Status Authorize(Kind kind, const RoleSet& roles, const RoleSet& targets, const Account& actor) {
-  if (kind == Kind::kSetDefault) {
+Status Authorize(RoleStatementKind kind, const RoleSet& roles, const RoleSet& targets,
+                 const Account& actor) {
+  if (kind == RoleStatementKind::kSetDefault) {
     const bool is_own_account = targets == RoleSet{{actor.name(), actor.host()}};
     return is_own_account ? OkStatus() : CheckPrivileges(actor, privilege::kCreateUser);
   }
@@ -54,7 +55,7 @@ Status GrantRole(const AccountName& name, bool with_admin_option, const AccountD
 
 Status ApplyToAccount(const sql::RoleStatement& statement, const RoleSet& named_roles,
                       const AccountDirectory& directory, Account& account) {
-  if (statement.kind == Kind::kSetDefault) {
+  if (statement.kind == RoleStatementKind::kSetDefault) {
     TL_ASSIGN_OR_RETURN(const RoleSet roles, SelectRoles(statement, named_roles, account));
     for (Account::Role& role : *account.mutable_roles()) {
       role.set_is_default(roles.contains({role.name(), role.host()}));
@@ -63,7 +64,7 @@ Status ApplyToAccount(const sql::RoleStatement& statement, const RoleSet& named_
   }
   for (const AccountName& role : named_roles) {
     if (!statement.if_exists) TL_RETURN_IF_ERROR(GetAccount(directory, role).status());
-    if (statement.kind == Kind::kGrant) {
+    if (statement.kind == RoleStatementKind::kGrant) {
       TL_RETURN_IF_ERROR(GrantRole(role, statement.with_admin_option, directory, account));
     } else {
       RemoveRole(role, account);
@@ -77,11 +78,11 @@ Status ApplyToAccount(const sql::RoleStatement& statement, const RoleSet& named_
 Status ExecuteStatement(const sql::RoleStatement& statement, const Request& request) {
   Session& session = request.session;
   const RoleSet roles = ResolveAccountNames(statement.roles, session.account());
-  if (statement.kind == Kind::kSet || statement.kind == Kind::kReset) {
+  if (statement.kind == RoleStatementKind::kSet || statement.kind == RoleStatementKind::kReset) {
     const Account& account = session.GetStoredAccount();
     TL_ASSIGN_OR_RETURN(RoleSet selected_roles, SelectRoles(statement, roles, account));
-    session.ActivateRoles(statement.kind == Kind::kReset ? ListDefaultRoles(account)
-                                                         : std::move(selected_roles));
+    session.ActivateRoles(statement.kind == RoleStatementKind::kReset ? ListDefaultRoles(account)
+                                                                      : std::move(selected_roles));
     return OkStatus();
   }
   TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
@@ -94,7 +95,7 @@ Status ExecuteStatement(const sql::RoleStatement& statement, const Request& requ
                                    catalog::CatalogEditor& editor) -> Status {
     for (const AccountName& target : targets) {
       TL_ASSIGN_OR_RETURN(const Account* stored_account, GetAccount(metadata.accounts, target));
-      if (statement.kind != Kind::kGrant) {
+      if (statement.kind != RoleStatementKind::kGrant) {
         TL_RETURN_IF_ERROR(metadata.accounts.CheckChangeIsAllowed(actor, target));
       }
       Account account = *stored_account;

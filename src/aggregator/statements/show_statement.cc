@@ -9,7 +9,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
-using Kind = sql::ShowStatement::Kind;
+using ShowKind = sql::ShowStatement::Kind;
 
 StatusOr<uint64_t> EvaluateLimit(const sql::ExpressionPointer& bound, uint64_t default_value,
                                  const Request& request) {
@@ -20,7 +20,7 @@ StatusOr<uint64_t> EvaluateLimit(const sql::ExpressionPointer& bound, uint64_t d
 
 Status ShowDiagnostics(const sql::ShowStatement& statement, const Request& request) {
   std::vector<Row> rows;
-  if (statement.kind == Kind::kWarnings) {
+  if (statement.kind == ShowKind::kWarnings) {
     for (const Warning& warning : request.session.evaluation().warnings.stored()) {
       rows.push_back({Value::String(warning.level == Warning::Level::kNote ? "Note" : "Warning"),
                       Value::Uint(warning.code), Value::String(EscapeMessage(warning.message))});
@@ -81,7 +81,8 @@ StatusOr<PlanPointer> PlanShow(const sql::ShowStatement& statement, uint32_t par
 
 PlanPointer DescribeShow(const sql::Statement& statement, Session& session) {
   const auto& show = std::get<sql::ShowStatement>(statement.node);
-  if (show.kind == Kind::kWarnings || show.kind == Kind::kErrors || show.kind == Kind::kGrants) {
+  if (show.kind == ShowKind::kWarnings || show.kind == ShowKind::kErrors ||
+      show.kind == ShowKind::kGrants) {
     return nullptr;
   }
   GeneratedTableReader tables(&session);
@@ -89,16 +90,16 @@ PlanPointer DescribeShow(const sql::Statement& statement, Session& session) {
 }
 
 Status ExecuteStatement(const sql::ShowStatement& statement, const Request& request) {
-  if (statement.kind == Kind::kWarnings || statement.kind == Kind::kErrors) {
+  if (statement.kind == ShowKind::kWarnings || statement.kind == ShowKind::kErrors) {
     return ShowDiagnostics(statement, request);
   }
-  if (statement.kind == Kind::kGrants) return ShowGrants(statement, request);
+  if (statement.kind == ShowKind::kGrants) return ShowGrants(statement, request);
   Session& session = request.session;
   GeneratedTableReader tables(&session);
   const StatusOr<PlanPointer> planned =
       PlanShow(statement, request.parameters.size(), request.parameters, tables, session);
   // A proxy can hide Identity::is_dump_program. Then the dump's next statement must fail.
-  if (statement.kind == Kind::kTables && HasErrorCode(planned.status(), errors::kRetryable)) {
+  if (statement.kind == ShowKind::kTables && HasErrorCode(planned.status(), errors::kRetryable)) {
     request.result.channel().CloseWithError(planned.status());
   }
   TL_ASSIGN_OR_RETURN(const PlanPointer plan, planned);

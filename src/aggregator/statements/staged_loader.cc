@@ -14,7 +14,7 @@ namespace twinleaf::aggregator {
 namespace {
 
 // A batch outlasts a failover, but not the loss of a pair.
-constexpr int kMaxRetryCount = std::chrono::seconds(15) / ddl::kRetryDelay;
+constexpr int kMaxLoadRetryCount = std::chrono::seconds(15) / ddl::kRetryDelay;
 
 // Writes each batch in a transaction of its own.
 StatusOr<execution::StatementResult> WriteBatches(const ExecutablePlan& plan,
@@ -41,7 +41,8 @@ StatusOr<execution::StatementResult> WriteBatches(const ExecutablePlan& plan,
         AddBatchResult(*outcome, total);
         break;
       }
-      if (!HasErrorCode(outcome.status(), errors::kRetryable) || retry_count == kMaxRetryCount) {
+      if (!HasErrorCode(outcome.status(), errors::kRetryable) ||
+          retry_count == kMaxLoadRetryCount) {
         return batch.AddLineNumber(ddl::ConvertBatchError(outcome.status()));
       }
       context.evaluation->warnings = earlier_warnings;

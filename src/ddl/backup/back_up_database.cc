@@ -24,7 +24,7 @@ using execution::BackupBlock;
 using execution::BackupScan;
 
 // Each occupies one scan thread. Two leave most of a leaf's disk bandwidth to other statements.
-constexpr size_t kTasksPerLeaf = 2;
+constexpr size_t kBackupTasksPerLeaf = 2;
 // Of one task, before compression. Blocks that arrive evenly delay other statements less than
 // bursts do; 75 GB of primaries still take a leaf only about 8 minutes. See
 // journal/design/backup.md.
@@ -194,7 +194,7 @@ class BackupWriter {
     if (tasks.empty()) return row_count;
     TL_ASSIGN_OR_RETURN(
         const std::vector<TaskReport> reports,
-        task_service_.RunTasks(context_, tasks, kTasksPerLeaf,
+        task_service_.RunTasks(context_, tasks, kBackupTasksPerLeaf,
                                [this](uint64_t /*row_count*/) { return job_.CheckRunning(); }));
     for (const TaskReport& report : reports) row_count += report.row_count();
     return row_count;
@@ -231,7 +231,7 @@ class BackupWriter {
     }
     TL_ASSIGN_OR_RETURN(
         const std::vector<TaskReport> reports,
-        task_service_.RunTasks(context_, tasks, kTasksPerLeaf, [this](uint64_t row_count) {
+        task_service_.RunTasks(context_, tasks, kBackupTasksPerLeaf, [this](uint64_t row_count) {
           row_count_ = row_count;
           job_.ReportProgress(row_count);
           return job_.CheckRunning();

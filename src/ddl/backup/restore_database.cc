@@ -30,7 +30,7 @@ namespace {
 
 using catalog::Table;
 
-constexpr size_t kTasksPerLeaf = 4;
+constexpr size_t kRestoreTasksPerLeaf = 4;
 // Stands for the key of the primary index, which may be hidden. No index has an empty name.
 constexpr const char* kRowKeyName = "";
 
@@ -290,8 +290,9 @@ class Restorer {
   StatusOr<std::vector<TaskReport>> RunTasks(BackupTask::Kind kind,
                                              TaskService::ProgressHandler on_progress) {
     for (BackupTask& task : tasks_) task.set_kind(kind);
-    TL_ASSIGN_OR_RETURN(std::vector<TaskReport> reports,
-                        task_service_.RunTasks(context_, tasks_, kTasksPerLeaf, on_progress));
+    TL_ASSIGN_OR_RETURN(
+        std::vector<TaskReport> reports,
+        task_service_.RunTasks(context_, tasks_, kRestoreTasksPerLeaf, on_progress));
     for (const TaskReport& report : reports) entry_count_ += report.entry_count();
     return reports;
   }

@@ -36,7 +36,7 @@ using catalog::Index;
 using catalog::IndexColumn;
 using catalog::Table;
 using ElementKind = TableElement::Kind;
-using Kind = sql::AlterAction::Kind;
+using ActionKind = sql::AlterAction::Kind;
 
 constexpr size_t kMaxClauseCount = 2048;
 
@@ -156,7 +156,7 @@ class Alteration {
     // As in MySQL, one statement can drop a constraint together with its column in either order.
     for (const bool is_column_pass : {false, true}) {
       for (const sql::AlterAction& action : statement_.actions) {
-        if ((action.kind <= Kind::kDropColumn) != is_column_pass) continue;
+        if ((action.kind <= ActionKind::kDropColumn) != is_column_pass) continue;
         TL_RETURN_IF_ERROR(is_column_pass ? ApplyColumnAction(action) : ApplyKeyAction(action));
       }
     }
@@ -377,16 +377,16 @@ class Alteration {
   Status ApplyKeyAction(const sql::AlterAction& action) {
     const std::string& name = action.name;
     switch (action.kind) {
-      case Kind::kDropIndex:
+      case ActionKind::kDropIndex:
         return DropIndex(name);
-      case Kind::kRenameIndex:
+      case ActionKind::kRenameIndex:
         return RenameIndex(action);
-      case Kind::kShowIndex:
-      case Kind::kHideIndex:
-        return SetIndexVisibility(name, action.kind == Kind::kHideIndex);
-      case Kind::kDropForeignKey:
+      case ActionKind::kShowIndex:
+      case ActionKind::kHideIndex:
+        return SetIndexVisibility(name, action.kind == ActionKind::kHideIndex);
+      case ActionKind::kDropForeignKey:
         return EraseByName(table_.foreign_keys, name) ? OkStatus() : MakeNothingToDropError(name);
-      case Kind::kDropCheck:
+      case ActionKind::kDropCheck:
         if (EraseByName(table_.checks, name)) return OkStatus();
         return MakeError(errors::kUnknownCheck, "Check constraint '{}' is not found in the table.",
                          name);
@@ -474,21 +474,21 @@ class Alteration {
   }
 
   Status ApplyColumnAction(const sql::AlterAction& action) {
-    if (action.kind == Kind::kAddColumn) {
+    if (action.kind == ActionKind::kAddColumn) {
       const auto position = std::ranges::count(table_.columns, false, &Column::is_hidden);
       TL_RETURN_IF_ERROR(InsertColumn(action.column, position, table_, builder_));
       return MoveColumn(position, action);
     }
     std::optional<uint32_t> position = FindOldColumn(action.name);
-    if (action.kind == Kind::kDropColumn) {
+    if (action.kind == ActionKind::kDropColumn) {
       return position.has_value() ? DropColumn(*position) : MakeNothingToDropError(action.name);
     }
     if (!position.has_value()) position = table_.FindColumn(action.name);
     if (!position.has_value()) return MakeUnknownColumnError(action.name);
     Column& column = table_.columns[*position];
-    if (action.kind != Kind::kRenameColumn) new_default_ids_.insert(column.id);
-    if (action.kind == Kind::kChangeColumn) return ChangeColumn(*position, action);
-    if (action.kind == Kind::kSetDefault) {
+    if (action.kind != ActionKind::kRenameColumn) new_default_ids_.insert(column.id);
+    if (action.kind == ActionKind::kChangeColumn) return ChangeColumn(*position, action);
+    if (action.kind == ActionKind::kSetDefault) {
       if (column.IsGenerated())
         return MakeError(errors::kIncorrectUsage,
                          "Incorrect usage of DEFAULT and generated column");
@@ -992,7 +992,7 @@ bool HasUnnumberedRows(const sql::AlterTable& statement, const Status& outcome) 
   // A conversion meets NULL before the job tests its conditions.
   if (HasErrorCode(outcome, errors::kNullNotAllowed)) {
     return std::ranges::any_of(statement.actions, [](const sql::AlterAction& action) {
-      return action.kind == Kind::kChangeColumn && action.column.is_auto_increment;
+      return action.kind == ActionKind::kChangeColumn && action.column.is_auto_increment;
     });
   }
   return outcome == MakeUnnumberedRowError();

@@ -19,15 +19,16 @@
 namespace twinleaf::ddl {
 namespace {
 
-using Kind = sql::Expression::Kind;
+using ExpressionKind = sql::Expression::Kind;
 
 Status MakeInvalidDefaultError(const catalog::Column& column) {
   return MakeError(errors::kInvalidDefault, "Invalid default value for '{}'", column.name);
 }
 
 bool IsSignedLiteral(const sql::Expression& value) {
-  const bool is_negation = value.kind == Kind::kOperator && value.op == sql::Operator::kNegate;
-  return (is_negation ? *value.arguments[0] : value).kind == Kind::kLiteral;
+  const bool is_negation =
+      value.kind == ExpressionKind::kOperator && value.op == sql::Operator::kNegate;
+  return (is_negation ? *value.arguments[0] : value).kind == ExpressionKind::kLiteral;
 }
 
 bool IsTimestamp(const DataType& type) {
@@ -79,7 +80,7 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
                        "Incorrect column specifier for column '{}'", column.name);
     }
     const sql::Expression* value = definition.default_value.get();
-    const bool is_null = value == nullptr || (value->kind == Kind::kLiteral &&
+    const bool is_null = value == nullptr || (value->kind == ExpressionKind::kLiteral &&
                                               value->literal_kind == sql::LiteralKind::kNull);
     if (!is_null) return MakeInvalidDefaultError(column);
   } else {
@@ -104,7 +105,8 @@ Status SetDefault(const sql::ColumnDefinition& definition, catalog::Column& colu
   const std::string expression = sql::FormatExpression(value, {.rename_column = std::identity()});
   if (!IsSignedLiteral(value)) {
     const bool is_current_timestamp = !definition.is_default_parenthesized &&
-                                      value.kind == Kind::kFunction && IsTimestamp(column.type);
+                                      value.kind == ExpressionKind::kFunction &&
+                                      IsTimestamp(column.type);
     column.default_expression = is_current_timestamp ? expression : "(" + expression + ")";
     return OkStatus();
   }

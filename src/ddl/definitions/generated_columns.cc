@@ -22,7 +22,7 @@ using catalog::Column;
 using catalog::GeneratedKind;
 using catalog::ReferentialAction;
 using catalog::Table;
-using Kind = TableElement::Kind;
+using ElementKind = TableElement::Kind;
 
 // Without qualifiers, the expression stays valid when the table is renamed.
 std::string FormatGeneration(const sql::Expression& expression) {
@@ -92,7 +92,7 @@ Status ValidateKeys(const Table& table, uint32_t position, const DependencyGraph
                      "The virtual generated column '{}' cannot be in a primary key or a shard key",
                      column.name);
   }
-  for (const size_t index : graph.ListDependents(position, Kind::kForeignKey)) {
+  for (const size_t index : graph.ListDependents(position, ElementKind::kForeignKey)) {
     const catalog::ForeignKey& key = table.foreign_keys[index];
     if (ChangesColumns(key)) {
       return MakeError(errors::kInvalidActionOnGeneratedColumn,
@@ -152,7 +152,8 @@ void RemoveUnusedIndexExpressions(Table& table) {
   const DependencyGraph graph(table);
   std::vector<Column> columns;
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
-    if (!table.columns[position].IsIndexExpression() || graph.HasDependent(position, Kind::kIndex))
+    if (!table.columns[position].IsIndexExpression() ||
+        graph.HasDependent(position, ElementKind::kIndex))
       columns.push_back(table.columns[position]);
   }
   ReplaceColumns(std::move(columns), table);
@@ -176,8 +177,8 @@ void MarkGeneratedValuesCurrent(ClusterVersion active_version, Table& table) {
 }
 
 bool IsInForeignKey(uint32_t position, const DependencyGraph& graph) {
-  return graph.HasDependent(position, Kind::kForeignKey) ||
-         graph.HasDependent(position, Kind::kReferencingKey);
+  return graph.HasDependent(position, ElementKind::kForeignKey) ||
+         graph.HasDependent(position, ElementKind::kReferencingKey);
 }
 
 bool IdentifiesRows(const Table& table, uint32_t position, const DependencyGraph& graph) {
@@ -188,7 +189,7 @@ Status ValidateGeneratedColumn(const Table& table, uint32_t position,
                                const DependencyGraph& graph) {
   const Column& column = table.columns[position];
   TL_RETURN_IF_ERROR(BindGeneration(column, table).status());
-  for (const uint32_t input : graph.GetColumns({Kind::kColumn, position})) {
+  for (const uint32_t input : graph.GetColumns({ElementKind::kColumn, position})) {
     const Column& source = table.columns[input];
     if (input >= position && source.IsGenerated()) {
       return MakeError(errors::kGenerationReadsLaterColumn,
@@ -205,7 +206,7 @@ Status ValidateGeneratedColumn(const Table& table, uint32_t position,
     if (column.default_expression->find("default(" + sql::QuoteIdentifier(source.name)) !=
         std::string::npos)
       return MakeUnsupportedError("DEFAULT() in a generated column");
-    for (const size_t index : graph.ListDependents(input, Kind::kForeignKey)) {
+    for (const size_t index : graph.ListDependents(input, ElementKind::kForeignKey)) {
       if (column.generated_kind != GeneratedKind::kStored ||
           !ChangesColumns(table.foreign_keys[index]))
         continue;

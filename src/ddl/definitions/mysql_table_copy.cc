@@ -21,7 +21,7 @@ namespace {
 using catalog::Column;
 using catalog::Index;
 using catalog::Table;
-using Kind = sql::AlterAction::Kind;
+using ActionKind = sql::AlterAction::Kind;
 
 // Returns the bytes of the length of a VARCHAR, or of the value of an ENUM or SET.
 size_t GetFieldSize(const DataType& type) {
@@ -172,7 +172,7 @@ class InnodbChange {
   size_t CountFollowingAdditions(const Column& column) const {
     if (!IsExpressionOfRenamedIndex(column)) return 0;
     return std::ranges::count_if(statement_.actions, [](const sql::AlterAction& action) {
-      return action.kind == Kind::kAddColumn && !action.is_first && action.after.empty();
+      return action.kind == ActionKind::kAddColumn && !action.is_first && action.after.empty();
     });
   }
 
@@ -227,7 +227,7 @@ class InnodbChange {
     }
   }
 
-  bool HasAction(std::initializer_list<Kind> kinds) const {
+  bool HasAction(std::initializer_list<ActionKind> kinds) const {
     return std::ranges::find_first_of(statement_.actions, kinds, {}, &sql::AlterAction::kind) !=
            statement_.actions.end();
   }
@@ -243,7 +243,7 @@ class InnodbChange {
   bool HasKeyClause() const {
     return !statement_.added.foreign_keys.empty() ||
            old_.foreign_keys.size() != new_.foreign_keys.size() ||
-           HasAction({Kind::kRenameIndex, Kind::kShowIndex, Kind::kHideIndex});
+           HasAction({ActionKind::kRenameIndex, ActionKind::kShowIndex, ActionKind::kHideIndex});
   }
 
   bool IsInstant() const {
@@ -272,7 +272,8 @@ class InnodbChange {
            !(drops_virtual_ && indexes_new_virtual_) && !statement_.new_name &&
            (HasFulltextIndex(old_) || !HasFulltextIndex(new_)) && statement_.added.checks.empty() &&
            old_.checks.size() == new_.checks.size() &&
-           !HasAction({Kind::kChangeColumn, Kind::kRenameColumn, Kind::kSetDefault});
+           !HasAction(
+               {ActionKind::kChangeColumn, ActionKind::kRenameColumn, ActionKind::kSetDefault});
   }
 
   const sql::AlterTable& statement_;

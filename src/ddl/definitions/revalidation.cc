@@ -19,7 +19,7 @@ namespace {
 using catalog::Column;
 using catalog::ForeignKey;
 using catalog::Table;
-using Kind = TableElement::Kind;
+using ElementKind = TableElement::Kind;
 
 std::set<size_t> ListAffectedChecks(const TableTransition& transition) {
   const Table& table = transition.new_table;
@@ -29,8 +29,9 @@ std::set<size_t> ListAffectedChecks(const TableTransition& transition) {
   };
   std::set<size_t> indexes;
   for (size_t i = 0; i < table.checks.size(); ++i) {
-    const bool is_affected = transition.added_checks.contains(table.checks[i].name) ||
-                             std::ranges::any_of(graph.GetColumns({Kind::kCheck, i}), is_converted);
+    const bool is_affected =
+        transition.added_checks.contains(table.checks[i].name) ||
+        std::ranges::any_of(graph.GetColumns({ElementKind::kCheck, i}), is_converted);
     if (is_affected && table.checks[i].is_enforced) indexes.insert(i);
   }
   return indexes;
@@ -61,10 +62,10 @@ class ForeignKeyPlanner {
     const DependencyGraph graph(table_, references);
     for (const auto& [position, new_column] : new_columns_) {
       Status failure;
-      for (const size_t index : graph.ListDependents(position, Kind::kForeignKey)) {
+      for (const size_t index : graph.ListDependents(position, ElementKind::kForeignKey)) {
         failure.Update(PlanChildColumn(table_.foreign_keys[index], position));
       }
-      for (const size_t index : graph.ListDependents(position, Kind::kReferencingKey)) {
+      for (const size_t index : graph.ListDependents(position, ElementKind::kReferencingKey)) {
         failure.Update(PlanParentColumn(references[index], position));
       }
       const Column& column = table_.columns[position];

@@ -19,7 +19,7 @@ using catalog::ForeignKey;
 using catalog::ReferentialAction;
 using catalog::SchemaState;
 using catalog::Table;
-using Kind = TableElement::Kind;
+using ElementKind = TableElement::Kind;
 
 // Each rule returns the first problem of one element, and skips those of running jobs.
 class TableValidator {
@@ -27,15 +27,15 @@ class TableValidator {
   explicit TableValidator(const Table& table) : table_(table), graph_(table) {}
 
   std::vector<Defect> ListDefects() && {
-    AddDefect({Kind::kColumn}, "", ValidateSize());
+    AddDefect({ElementKind::kColumn}, "", ValidateSize());
     for (size_t i = 0; i < table_.columns.size(); ++i) {
       const Column& column = table_.columns[i];
-      AddDefect({Kind::kColumn, i}, column.name, ValidateColumn(i), column.id);
+      AddDefect({ElementKind::kColumn, i}, column.name, ValidateColumn(i), column.id);
     }
-    ApplyRule(Kind::kIndex, table_.indexes, &TableValidator::ValidateIndex);
-    AddDefect({Kind::kShardKey}, "", ValidateShardKey());
-    ApplyRule(Kind::kForeignKey, table_.foreign_keys, &TableValidator::ValidateForeignKey);
-    ApplyRule(Kind::kCheck, table_.checks, &TableValidator::ValidateCheck);
+    ApplyRule(ElementKind::kIndex, table_.indexes, &TableValidator::ValidateIndex);
+    AddDefect({ElementKind::kShardKey}, "", ValidateShardKey());
+    ApplyRule(ElementKind::kForeignKey, table_.foreign_keys, &TableValidator::ValidateForeignKey);
+    ApplyRule(ElementKind::kCheck, table_.checks, &TableValidator::ValidateCheck);
     return std::move(defects_);
   }
 
@@ -46,7 +46,7 @@ class TableValidator {
   }
 
   template <typename Element>
-  void ApplyRule(Kind kind, const std::vector<Element>& elements,
+  void ApplyRule(ElementKind kind, const std::vector<Element>& elements,
                  Status (TableValidator::*rule)(size_t) const) {
     for (size_t i = 0; i < elements.size(); ++i) {
       AddDefect({kind, i}, elements[i].name, (this->*rule)(i));
@@ -77,7 +77,7 @@ class TableValidator {
                        column.name);
     }
     if (column.sequence_id != 0 && (table_.FindAutoIncrementColumn() != position ||
-                                    !graph_.HasDependent(position, Kind::kIndex))) {
+                                    !graph_.HasDependent(position, ElementKind::kIndex))) {
       return MakeError(errors::kInvalidAutoIncrement,
                        "Incorrect table definition; there can be only one auto column and it must "
                        "be defined as a key");
@@ -85,7 +85,7 @@ class TableValidator {
     if (column.IsGenerated()) return OkStatus();
     TL_RETURN_IF_ERROR(ValidateDefault(column, table_));
     // An insertion evaluates the expression defaults by position, and then generates its number.
-    for (const uint32_t input : graph_.GetColumns({Kind::kColumn, position})) {
+    for (const uint32_t input : graph_.GetColumns({ElementKind::kColumn, position})) {
       if (input >= position && table_.columns[input].HasExpressionDefault()) {
         return MakeError(errors::kDefaultReadsLaterColumn,
                          "Default value expression of column '{}' cannot refer to a column defined "
@@ -220,8 +220,8 @@ class TableValidator {
                        check.name);
     }
     // A referential action tests no check.
-    for (const uint32_t position : graph_.GetColumns({Kind::kCheck, index})) {
-      for (const size_t key_index : graph_.ListDependents(position, Kind::kForeignKey)) {
+    for (const uint32_t position : graph_.GetColumns({ElementKind::kCheck, index})) {
+      for (const size_t key_index : graph_.ListDependents(position, ElementKind::kForeignKey)) {
         const ForeignKey& key = table_.foreign_keys[key_index];
         if (!SetsNull(key) && key.on_update != ReferentialAction::kCascade) continue;
         return MakeError(errors::kCheckOnReferencingColumn,
@@ -256,7 +256,8 @@ std::vector<Defect> ListReferenceDefects(const Table& child, ParentFinder find_p
                                       : MakeError(errors::kMissingParent,
                                                   "Failed to open the referenced table '{}.{}'",
                                                   key.parent_database, key.parent_table);
-    if (!status.ok()) defects.push_back({{Kind::kForeignKey, i}, key.name, std::move(status)});
+    if (!status.ok())
+      defects.push_back({{ElementKind::kForeignKey, i}, key.name, std::move(status)});
   }
   return defects;
 }

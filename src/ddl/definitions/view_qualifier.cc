@@ -13,18 +13,18 @@ namespace twinleaf::ddl {
 namespace {
 
 using catalog::AreNamesEqual;
-using Kind = sql::Expression::Kind;
+using ExpressionKind = sql::Expression::Kind;
 using Names = std::vector<std::string>;
 
-struct Column {
+struct VisibleColumn {
   std::string database;
   std::string table;
   std::string name;
 };
 
 struct Namespace {
-  std::vector<Column> qualified;
-  std::vector<Column> unqualified;  // In the order of `*`, with each column of USING once.
+  std::vector<VisibleColumn> qualified;
+  std::vector<VisibleColumn> unqualified;  // In the order of `*`, with each column of USING once.
 };
 
 // Whether a name can denote an item of the select list, as binder::ResolveColumn() decides it.
@@ -42,22 +42,24 @@ bool HasName(const Names& names, std::string_view name) {
   return std::ranges::any_of(names, [&](const auto& other) { return AreNamesEqual(other, name); });
 }
 
-const Column* FindColumn(const Namespace& columns, std::string_view name) {
-  const auto found = std::ranges::find_if(
-      columns.unqualified, [&](const Column& column) { return AreNamesEqual(column.name, name); });
+const VisibleColumn* FindColumn(const Namespace& columns, std::string_view name) {
+  const auto found = std::ranges::find_if(columns.unqualified, [&](const VisibleColumn& column) {
+    return AreNamesEqual(column.name, name);
+  });
   return found == columns.unqualified.end() ? nullptr : &*found;
 }
 
 bool IsUnqualifiedName(const sql::Expression& node) {
-  return node.kind == Kind::kColumn && node.table.empty();
+  return node.kind == ExpressionKind::kColumn && node.table.empty();
 }
 
-sql::ExpressionPointer MakeReference(const Column& column, const Namespace& columns) {
-  const bool needs_database = std::ranges::any_of(columns.qualified, [&](const Column& other) {
-    return other.table == column.table && other.database != column.database;
-  });
+sql::ExpressionPointer MakeReference(const VisibleColumn& column, const Namespace& columns) {
+  const bool needs_database =
+      std::ranges::any_of(columns.qualified, [&](const VisibleColumn& other) {
+        return other.table == column.table && other.database != column.database;
+      });
   return std::make_shared<const sql::Expression>(
-      sql::Expression{.kind = Kind::kColumn,
+      sql::Expression{.kind = ExpressionKind::kColumn,
                       .name = column.name,
                       .table = column.table,
                       .database = needs_database ? column.database : ""});
@@ -71,9 +73,9 @@ sql::ExpressionPointer QualifyName(const sql::ExpressionPointer& node, const Sco
     const bool is_alias = rule != AliasRule::kHidden &&
                           (rule != AliasRule::kOnlyInSubqueries || owner != &scope) &&
                           HasName(*owner->aliases, node->name);
-    const Column* column = FindColumn(*owner->columns, node->name);
+    const VisibleColumn* column = FindColumn(*owner->columns, node->name);
     const auto is_column = [&](const sql::ExpressionPointer& key) {
-      return key->kind == Kind::kColumn && AreNamesEqual(key->name, node->name);
+      return key->kind == ExpressionKind::kColumn && AreNamesEqual(key->name, node->name);
     };
     if (rule == AliasRule::kHaving) {
       const auto key = std::ranges::find_if(owner->select->group_by, is_column);
@@ -98,13 +100,13 @@ void ReplaceUsing(const Namespace& first, const Namespace& second, sql::TableRef
   Namespace both{first.qualified};
   std::ranges::copy(second.qualified, std::back_inserter(both.qualified));
   const auto make_operator = [](sql::Operator op, sql::ExpressionList arguments) {
-    return std::make_shared<const sql::Expression>(
-        sql::Expression{.kind = Kind::kOperator, .op = op, .arguments = std::move(arguments)});
+    return std::make_shared<const sql::Expression>(sql::Expression{
+        .kind = ExpressionKind::kOperator, .op = op, .arguments = std::move(arguments)});
   };
   sql::ExpressionList equalities;
   for (const std::string& name : join.columns) {
-    const Column* left = FindColumn(first, name);
-    const Column* right = FindColumn(second, name);
+    const VisibleColumn* left = FindColumn(first, name);
+    const VisibleColumn* right = FindColumn(second, name);
     if (left == nullptr || right == nullptr) return;
     equalities.push_back(make_operator(sql::Operator::kEqual,
                                        {MakeReference(*left, both), MakeReference(*right, both)}));
@@ -193,8 +195,9 @@ class ViewQualifier {
     for (const sql::SelectItem& item : std::exchange(items, {})) {
       const sql::Expression& star = *item.expression;
       const size_t earlier_count = items.size();
-      for (const Column& column : star.table.empty() ? columns.unqualified : columns.qualified) {
-        if (star.kind != Kind::kStar || is_too_large()) break;
+      for (const VisibleColumn& column :
+           star.table.empty() ? columns.unqualified : columns.qualified) {
+        if (star.kind != ExpressionKind::kStar || is_too_large()) break;
         if ((!star.table.empty() && star.table != column.table) ||
             (!star.database.empty() && star.database != column.database)) {
           continue;
@@ -219,7 +222,7 @@ class ViewQualifier {
       return;
     }
     auto node = std::make_shared<sql::Expression>(*pointer);
-    if (scope.alias_rule == AliasRule::kHaving && node->kind == Kind::kFunction &&
+    if (scope.alias_rule == AliasRule::kHaving && node->kind == ExpressionKind::kFunction &&
         expression::IsAggregateName(node->name)) {
       scope.alias_rule = AliasRule::kAfterColumns;
     }
@@ -232,7 +235,8 @@ class ViewQualifier {
     }
     if (node->query != nullptr) {
       Names names;
-      node->query = RewriteQuery(*node->query, &scope, names, node->kind == Kind::kExists);
+      node->query =
+          RewriteQuery(*node->query, &scope, names, node->kind == ExpressionKind::kExists);
     }
     pointer = std::move(node);
   }
@@ -279,7 +283,7 @@ class ViewQualifier {
     Namespace second = RewriteFrom(join.right, outer,
                                    join.join_kind == sql::JoinKind::kRight ? lateral : &left_scope);
     if (std::exchange(join.is_natural, false)) {
-      for (const Column& column : first.unqualified) {
+      for (const VisibleColumn& column : first.unqualified) {
         if (FindColumn(second, column.name) != nullptr) join.columns.push_back(column.name);
       }
       if (join.columns.empty()) {
@@ -290,7 +294,9 @@ class ViewQualifier {
     if (!join.columns.empty() && join.join_kind == sql::JoinKind::kRight) std::swap(first, second);
     const Names merged_names = join.columns;
     ReplaceUsing(first, second, join);
-    const auto is_merged = [&](const Column& column) { return HasName(merged_names, column.name); };
+    const auto is_merged = [&](const VisibleColumn& column) {
+      return HasName(merged_names, column.name);
+    };
     std::ranges::stable_partition(first.unqualified, is_merged);
     std::erase_if(second.unqualified, is_merged);
     std::ranges::move(second.unqualified, std::back_inserter(first.unqualified));

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "ddl/recovery/table_repair.h"
 #include "execution/maintenance/schema_version_check.h"
 #include "io/await_callback.h"
 #include "topology/partition_rules.h"
@@ -35,13 +36,6 @@ std::string FormatPosition(const Job& job) {
   for (const Cursor& cursor : job.cursors())
     position += fmt::format(" {} {} {}", cursor.partition(), cursor.row_count(), cursor.key());
   return position;
-}
-
-bool AreAllPartitionsServing(const topology::ClusterState& state) {
-  const auto get_leaf = MakeLeafLookup(state);
-  return std::ranges::all_of(state.partitions(), [&](const topology::Partition& partition) {
-    return IsServing(partition, get_leaf);
-  });
 }
 
 bool CanBeMaster(const topology::Node& node) {

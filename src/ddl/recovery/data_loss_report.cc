@@ -15,7 +15,7 @@ namespace {
 
 using Finding = DataLossReport::Finding;
 
-constexpr std::string_view kKeyPrefix = "data_loss/";
+constexpr std::string_view kReportKeyPrefix = "data_loss/";
 constexpr size_t kMaxTableCountPerWarning = 50;
 
 std::string FormatRanges(const std::set<PartitionId>& ids) {
@@ -53,12 +53,12 @@ std::string DescribeLostWrites(const LossSummary& loss, std::span<const std::str
 
 }  // namespace
 
-std::string MakeDataLossReportKey(uint64_t id) { return fmt::format("{}{}", kKeyPrefix, id); }
+std::string MakeDataLossReportKey(uint64_t id) { return fmt::format("{}{}", kReportKeyPrefix, id); }
 
 StatusOr<std::vector<DataLossReport>> ListDataLossReports(const topology::CatalogState& catalog) {
   std::vector<DataLossReport> reports;
   for (const auto& [key, value] : catalog.entries()) {
-    if (!key.starts_with(kKeyPrefix)) continue;
+    if (!key.starts_with(kReportKeyPrefix)) continue;
     TL_ASSIGN_OR_RETURN(reports.emplace_back(), catalog::ParseEntry<DataLossReport>(value));
   }
   std::ranges::sort(reports, {}, &DataLossReport::id);

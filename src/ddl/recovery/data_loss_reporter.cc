@@ -23,7 +23,7 @@ using Finding = DataLossReport::Finding;
 using std::chrono::microseconds;
 
 constexpr uint64_t kRetainedReportCount = 16;
-constexpr size_t kMaxBatchSize = 256 << 10;
+constexpr size_t kMaxReportBatchSize = 256 << 10;
 
 Finding& FindOrAddFinding(DataLossReport& report, Finding::Kind kind, const std::string& database,
                           const std::string& table_name) {
@@ -263,7 +263,7 @@ Status DataLossReporter::StoreBranches(const std::vector<ReportedBranch>& branch
       const execution::StoredEntry entry = encoder.EncodeRow(branch, change_index, change);
       batch->PutEntry(entry);
       batch_size += entry.value.size();
-      if (batch_size < kMaxBatchSize) continue;
+      if (batch_size < kMaxReportBatchSize) continue;
       TL_RETURN_IF_ERROR(batch->Finish(OkStatus()));
       batch = std::make_unique<execution::RepairTransaction>(client, *row_table);
       batch_size = 0;

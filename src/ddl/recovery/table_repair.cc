@@ -37,8 +37,8 @@ using execution::StoredEntry;
 using Entries = std::vector<StoredEntry>;
 using Values = std::vector<std::optional<std::string>>;
 
-constexpr uint32_t kMaxBatchEntryCount = 1024;
-constexpr size_t kConcurrentPartitionCount = 8;
+constexpr uint32_t kMaxRepairEntryCount = 1024;
+constexpr size_t kConcurrentRepairCount = 8;
 constexpr size_t kConcurrentSmallPartitionCount = 32;
 constexpr Duration kScanPollPeriod = std::chrono::milliseconds(10);
 constexpr uint64_t kClaimedNumberCount = 16;
@@ -181,9 +181,9 @@ class TableRepair {
     TL_RETURN_IF_ERROR(RunInParallel(
         environment_.loop, small_ids.size(), kConcurrentSmallPartitionCount,
         [&](size_t index) { return VisitPartition(small_ids[index], range, visit); }));
-    return RunInParallel(environment_.loop, large_ids.size(), kConcurrentPartitionCount,
+    return RunInParallel(environment_.loop, large_ids.size(), kConcurrentRepairCount,
                          [&](size_t index) {
-                           while (large_scan_count_ >= kConcurrentPartitionCount)
+                           while (large_scan_count_ >= kConcurrentRepairCount)
                              io::SleepFiber(kScanPollPeriod);
                            ++large_scan_count_;
                            const absl::Cleanup end_scan = [this] { --large_scan_count_; };
@@ -192,11 +192,11 @@ class TableRepair {
   }
 
   Status VisitPartition(PartitionId partition, KeyRange range, BatchVisitor visit) const {
-    for (uint32_t max_count = kMaxBatchEntryCount; range.begin != range.end;) {
+    for (uint32_t max_count = kMaxRepairEntryCount; range.begin != range.end;) {
       TL_RETURN_IF_ERROR(check_cancellation_());
       const Status status = VisitBatch(partition, max_count, visit, range);
       if (!status.ok()) TL_RETURN_IF_ERROR(WaitBeforeRetry(status, max_count > 1));
-      max_count = std::clamp(status.ok() ? 2 * max_count : max_count / 4, 1U, kMaxBatchEntryCount);
+      max_count = std::clamp(status.ok() ? 2 * max_count : max_count / 4, 1U, kMaxRepairEntryCount);
     }
     return OkStatus();
   }
@@ -211,7 +211,7 @@ class TableRepair {
       return error;
     // The random part keeps two batches that need one key from timing out together again.
     io::SleepFiber(kRetryDelay + Duration((*environment_.random)() %
-                                          (kConcurrentPartitionCount * kRetryDelay.count())));
+                                          (kConcurrentRepairCount * kRetryDelay.count())));
     return OkStatus();
   }
 
@@ -601,8 +601,8 @@ class TableRepair {
       return OkStatus();
     };
     TL_RETURN_IF_ERROR(VisitEntries(unrepaired_partitions_, primary_.index().id, delete_surplus));
-    return RunInParallel(environment_.loop, unrepaired_partitions_.size(),
-                         kConcurrentPartitionCount, [&](size_t index) {
+    return RunInParallel(environment_.loop, unrepaired_partitions_.size(), kConcurrentRepairCount,
+                         [&](size_t index) {
                            const auto copy_rows = [&](const Entries& source_rows,
                                                       RepairTransaction& transaction) -> Status {
                              const Entries rows =

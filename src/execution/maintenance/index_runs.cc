@@ -28,7 +28,7 @@ constexpr size_t kRunSetSize = 4 << 20;
 constexpr size_t kMaxScannedSize = 16 << 20;
 constexpr uint64_t kTypicalRowsPerRunSet = 64 << 10;
 
-enum class Operation : uint8_t { kReadExtract, kStoreExtract, kListChangedEntries };
+enum class ExtractOperation : uint8_t { kReadExtract, kStoreExtract, kListChangedEntries };
 
 struct Extract {
   static StatusOr<Extract> Decode(std::string_view bytes) {
@@ -126,7 +126,7 @@ class ExtractProbe {
   size_t read_size_ = 0;
 };
 
-// The arguments are an Operation, the row key to start at, and what that operation needs.
+// The arguments are an ExtractOperation, the row key to start at, and what that operation needs.
 class IndexRunProgram : public access::LoadedProgram {
  public:
   IndexRunProgram(catalog::TablePointer table, catalog::StorageId extract_id,
@@ -153,16 +153,16 @@ class IndexRunProgram : public access::LoadedProgram {
 
   Status Run(access::ProgramContext& context) const override {
     ByteReader arguments(context.GetSharedArguments());
-    const auto operation = static_cast<Operation>(arguments.ReadFixed<uint8_t>());
+    const auto operation = static_cast<ExtractOperation>(arguments.ReadFixed<uint8_t>());
     const std::string start_key(arguments.ReadString());
     const auto count = arguments.ReadFixed<uint32_t>();
     if (arguments.ok() && count != 0) {
       switch (operation) {
-        case Operation::kReadExtract:
+        case ExtractOperation::kReadExtract:
           return ReadExtract(start_key, count, context);
-        case Operation::kStoreExtract:
+        case ExtractOperation::kStoreExtract:
           return StoreExtract(start_key, arguments.remaining(), context);
-        case Operation::kListChangedEntries:
+        case ExtractOperation::kListChangedEntries:
           return ListChangedEntries(start_key, count, context);
       }
     }
@@ -281,7 +281,8 @@ ProgramPointer MakeProgram(access::Program::Kind kind, const SortedIndexBuild& b
       std::move(code));
 }
 
-std::string EncodeArguments(Operation operation, std::string_view start_key, uint32_t count = 1) {
+std::string EncodeArguments(ExtractOperation operation, std::string_view start_key,
+                            uint32_t count = 1) {
   std::string arguments;
   ByteWriter writer(&arguments);
   writer.WriteFixed(static_cast<uint8_t>(operation));
@@ -318,11 +319,11 @@ StatusOr<std::vector<std::string>> MakeIndexRuns(access::DataClient& client,
     TL_ASSIGN_OR_RETURN(
         const std::string current,
         CallPartition(client, read_program, next.partition,
-                      EncodeArguments(Operation::kReadExtract, next.key, partition_count)));
+                      EncodeArguments(ExtractOperation::kReadExtract, next.key, partition_count)));
     TL_ASSIGN_OR_RETURN(
         const std::string earlier,
         CallPartition(client, write_program, next.partition,
-                      EncodeArguments(Operation::kStoreExtract, next.key) + current));
+                      EncodeArguments(ExtractOperation::kStoreExtract, next.key) + current));
     const std::string& stored = earlier.empty() ? current : earlier;
     Extract extract;
     const auto add_extract = [&]() -> Status {
@@ -358,8 +359,9 @@ Status DeleteChangedEntries(access::DataClient& client, const SortedIndexBuild& 
                             uint32_t max_row_count, TablePosition& position) {
   TL_ASSIGN_OR_RETURN(
       const std::string output,
-      CallPartition(client, MakeProgram(access::Program::Kind::kScan, build), position.partition,
-                    EncodeArguments(Operation::kListChangedEntries, position.key, max_row_count)));
+      CallPartition(
+          client, MakeProgram(access::Program::Kind::kScan, build), position.partition,
+          EncodeArguments(ExtractOperation::kListChangedEntries, position.key, max_row_count)));
   ByteReader reader(output);
   const std::string_view next_key = reader.ReadString();
   if (!reader.ok()) return MakeMalformedError("list of changed entries");

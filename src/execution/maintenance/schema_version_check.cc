@@ -12,7 +12,7 @@ namespace twinleaf::execution {
 namespace {
 
 // A leaf that fails an attempt is no longer believed to be available.
-constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxCheckAttemptCount = 3;
 
 class EmptyProgram : public access::LoadedProgram {
  public:
@@ -47,7 +47,8 @@ Status CheckSchemaVersions(access::DataClient& client, std::vector<access::Table
   const ProgramPointer program = MakeEmptyProgram(std::move(versions));
   for (int attempt = 1;; ++attempt) {
     Status status = CallAvailablePartition(client, program);
-    if (!HasErrorCode(status, errors::kRetryable) || attempt == kMaxAttemptCount) return status;
+    if (!HasErrorCode(status, errors::kRetryable) || attempt == kMaxCheckAttemptCount)
+      return status;
   }
 }
 

@@ -14,8 +14,8 @@ using BoundKind = plan::FrameBound::Kind;
 using FunctionKind = plan::WindowFunction::Kind;
 
 // Row indexes from `begin` to `end`, exclusive.
-struct RowRange {
-  bool operator==(const RowRange&) const = default;
+struct WindowRange {
+  bool operator==(const WindowRange&) const = default;
 
   size_t begin = 0;
   size_t end = 0;
@@ -77,9 +77,9 @@ class WindowPartition {
   // twice at most, whatever the width of the frame.
   struct RunningAggregate {
     expression::AggregateState state;
-    RowRange rows;
+    WindowRange rows;
     Row suffixes;
-    RowRange previous_frame;
+    WindowRange previous_frame;
   };
 
   // A narrower frame is cheaper to aggregate from scratch.
@@ -154,7 +154,7 @@ class WindowPartition {
   }
 
   Status ComputeFrameValue(const plan::WindowFunction& function, Value* result) {
-    TL_ASSIGN_OR_RETURN(const RowRange frame, FindFrame(function));
+    TL_ASSIGN_OR_RETURN(const WindowRange frame, FindFrame(function));
     const size_t size = frame.end - frame.begin;
     uint64_t position = function.kind == FunctionKind::kLastValue ? size : 1;
     if (function.kind == FunctionKind::kNthValue) {
@@ -172,7 +172,7 @@ class WindowPartition {
 
   Status ComputeAggregate(const plan::WindowFunction& function, RunningAggregate& running,
                           Value* result) {
-    TL_ASSIGN_OR_RETURN(const RowRange frame, FindFrame(function));
+    TL_ASSIGN_OR_RETURN(const WindowRange frame, FindFrame(function));
     if (frame == std::exchange(running.previous_frame, frame) && row_ > 0) {
       return OkStatus();  // `*result` still holds the value of the previous row.
     }
@@ -195,7 +195,7 @@ class WindowPartition {
     return aggregate.Finalize(total, evaluation, result);
   }
 
-  Status RestartAggregate(const expression::Aggregate& aggregate, RowRange frame,
+  Status RestartAggregate(const expression::Aggregate& aggregate, WindowRange frame,
                           RunningAggregate& running) {
     // The partial results of a function that collects its values would take quadratic memory.
     const bool is_collecting =
@@ -222,10 +222,10 @@ class WindowPartition {
     return aggregate.Add(frame_.slots(), frame_.evaluation(), state);
   }
 
-  StatusOr<RowRange> FindFrame(const plan::WindowFunction& function) {
+  StatusOr<WindowRange> FindFrame(const plan::WindowFunction& function) {
     TL_ASSIGN_OR_RETURN(const size_t begin, FindBoundary(function, /*is_end=*/false));
     TL_ASSIGN_OR_RETURN(const size_t end, FindBoundary(function, /*is_end=*/true));
-    return RowRange{begin, std::max(begin, end)};
+    return WindowRange{begin, std::max(begin, end)};
   }
 
   // Returns the first row of the frame, or with `is_end` the first row after it.
@@ -281,7 +281,7 @@ class WindowPartition {
   // The row that is being computed.
   size_t row_ = 0;
   size_t peer_group_ = 0;
-  RowRange peers_;
+  WindowRange peers_;
 };
 
 class WindowOperator : public Operator {

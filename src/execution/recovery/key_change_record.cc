@@ -11,7 +11,8 @@
 namespace twinleaf::execution {
 namespace {
 
-constexpr uint8_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kKeyChangeRecord>();
+constexpr uint8_t kKeyChangeRecordVersion =
+    GetConstantFormatVersion<StoredFormat::kKeyChangeRecord>();
 
 StatusOr<KeyChangeRecord> ReadKeyState(const RowMove& move, const RowMove::Address& address,
                                        EntryWriter& entries) {
@@ -34,7 +35,7 @@ void RowOrigin::Write(ByteWriter& writer) const {
 std::string KeyChangeRecord::Encode() const {
   std::string bytes;
   ByteWriter writer(&bytes);
-  writer.WriteFixed(kFormatVersion);
+  writer.WriteFixed(kKeyChangeRecordVersion);
   writer.WriteVarint(timestamp);
   if (origin) origin->Write(writer);
   writer.WriteRaw(row);
@@ -49,7 +50,8 @@ StatusOr<KeyChangeRecord> KeyChangeRecord::Decode(std::string_view bytes) {
     entry.origin = {static_cast<PartitionId>(reader.ReadVarint()), std::string(reader.ReadString()),
                     reader.ReadVarint(), reader.ReadVarint()};
   }
-  if (version != kFormatVersion || !reader.ok()) return MakeMalformedError("key change record");
+  if (version != kKeyChangeRecordVersion || !reader.ok())
+    return MakeMalformedError("key change record");
   entry.row = reader.remaining();
   return entry;
 }

@@ -10,7 +10,7 @@
 namespace twinleaf::execution {
 namespace {
 
-constexpr uint8_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kMoveRecord>();
+constexpr uint8_t kMoveRecordVersion = GetConstantFormatVersion<StoredFormat::kMoveRecord>();
 // Constant bytes of the stored key and value.
 constexpr char kKeyTag = 1;
 constexpr uint8_t kValueTag = 3;
@@ -73,7 +73,7 @@ StatusOr<std::optional<RowMove::Address>> FindSource(const IndexCodec& codec, Ro
 std::string MoveRecord::Encode() const {
   std::string bytes;
   ByteWriter writer(&bytes);
-  writer.WriteFixed(kFormatVersion);
+  writer.WriteFixed(kMoveRecordVersion);
   writer.WriteFixed(kValueTag);
   writer.WriteVarint(epoch);
   writer.WriteVarint(timestamp);
@@ -89,7 +89,7 @@ StatusOr<MoveRecord> MoveRecord::Decode(std::string_view bytes) {
   MoveRecord record{reader.ReadVarint(), reader.ReadVarint(),
                     static_cast<PartitionId>(reader.ReadVarint()),
                     std::string(reader.ReadString())};
-  if (version != kFormatVersion || tag != kValueTag || !reader.ok())
+  if (version != kMoveRecordVersion || tag != kValueTag || !reader.ok())
     return MakeMalformedError("move record");
   return record;
 }

@@ -17,9 +17,9 @@ using Address = RowMove::Address;
 using Values = std::vector<std::optional<std::string>>;
 
 // Rows can have grown since their moves, so batches start small.
-constexpr size_t kBatchGrowthFactor = 4;
-constexpr size_t kMaxBatchRowCount = 1024;
-constexpr size_t kMaxBatchSize = size_t{1} << 20;
+constexpr size_t kRefreshGrowthFactor = 4;
+constexpr size_t kMaxRefreshRowCount = 1024;
+constexpr size_t kMaxRefreshBatchSize = size_t{1} << 20;
 
 class MovedRowRefresh {
  public:
@@ -30,12 +30,12 @@ class MovedRowRefresh {
   // Returns what the records then hold.
   StatusOr<std::vector<StoredMove>> Run(std::span<const StoredMove> moves) {
     // From the newest move on, each chain of moves is followed once.
-    for (size_t count = kBatchGrowthFactor; !moves.empty();) {
+    for (size_t count = kRefreshGrowthFactor; !moves.empty();) {
       count = std::min(count, moves.size());
       TL_RETURN_IF_ERROR(RefreshBatch(moves.last(count)));
       moves = moves.first(moves.size() - count);
-      count = std::min(
-          {count * kBatchGrowthFactor, kMaxBatchRowCount, kMaxBatchSize / (max_row_size_ + 1) + 1});
+      count = std::min({count * kRefreshGrowthFactor, kMaxRefreshRowCount,
+                        kMaxRefreshBatchSize / (max_row_size_ + 1) + 1});
     }
     TL_RETURN_IF_ERROR(entries_.Flush());
     return std::move(current_moves_);

@@ -20,9 +20,9 @@ constexpr size_t kEntryOverhead = 128;
 constexpr access::StatementOptions kRepairOptions{
     .is_repair = true, .lock_wait_timeout = std::chrono::milliseconds(100)};
 
-enum class Operation : uint8_t { kScan, kRead, kPut, kDelete, kJoin };
+enum class RepairOperation : uint8_t { kScan, kRead, kPut, kDelete, kJoin };
 
-void AppendOperation(Operation operation, std::string_view key, std::string_view operand,
+void AppendOperation(RepairOperation operation, std::string_view key, std::string_view operand,
                      std::string* arguments) {
   ByteWriter writer(arguments);
   writer.WriteFixed(operation);
@@ -58,26 +58,26 @@ class RepairProgram : public access::LoadedProgram {
 
   Status RunOperation(ByteReader& arguments, access::ProgramContext& context) const {
     access::PartitionAccess& partition = context.GetPartition(0);
-    const auto operation = arguments.ReadFixed<Operation>();
+    const auto operation = arguments.ReadFixed<RepairOperation>();
     const std::string_view key = arguments.ReadString();
     const std::string_view operand = arguments.ReadString();
     if (!arguments.ok()) return MakeMalformedError("repair request");
     switch (operation) {
-      case Operation::kScan:
+      case RepairOperation::kScan:
         return ScanRange({std::string(key), std::string(operand)}, arguments.ReadVarint(), context);
-      case Operation::kRead: {
+      case RepairOperation::kRead: {
         TL_RETURN_IF_ERROR(partition.Lock(key, access::LockMode::kShared, access::LockWait::kWait));
         std::string value;
         TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(key, &value));
         return exists ? WriteEntry(key, value, context) : OkStatus();
       }
-      case Operation::kPut:
+      case RepairOperation::kPut:
         TL_RETURN_IF_ERROR(LogRowChange(partition, key, operand));
         return partition.Put(key, operand);
-      case Operation::kDelete:
+      case RepairOperation::kDelete:
         TL_RETURN_IF_ERROR(LogRowChange(partition, key, std::nullopt));
         return partition.Delete(key);
-      case Operation::kJoin:
+      case RepairOperation::kJoin:
         return JoinValues(partition, key, ByteReader(operand));
     }
     return MakeMalformedError("repair request");
@@ -163,7 +163,7 @@ StatusOr<std::vector<StoredEntry>> RepairTransaction::ScanEntries(PartitionId pa
                                                                   const KeyRange& range,
                                                                   uint32_t max_count) {
   std::string arguments;
-  AppendOperation(Operation::kScan, range.begin, range.end, &arguments);
+  AppendOperation(RepairOperation::kScan, range.begin, range.end, &arguments);
   ByteWriter(&arguments).WriteVarint(max_count);
   const access::Target target{partition, arguments};
   const ProgramPointer program = MakeProgram(access::Program::Kind::kScan);
@@ -204,7 +204,7 @@ StatusOr<std::vector<std::optional<std::string>>> RepairTransaction::ReadValues(
   PartitionArguments arguments;
   std::map<std::pair<PartitionId, std::string>, std::vector<size_t>> indexes;
   for (size_t i = 0; i < entries.size(); ++i) {
-    AppendOperation(Operation::kRead, entries[i].key, "", &arguments[entries[i].partition]);
+    AppendOperation(RepairOperation::kRead, entries[i].key, "", &arguments[entries[i].partition]);
     indexes[{entries[i].partition, entries[i].key}].push_back(i);
   }
   const ProgramPointer program = MakeProgram(access::Program::Kind::kWrite);
@@ -219,18 +219,18 @@ StatusOr<std::vector<std::optional<std::string>>> RepairTransaction::ReadValues(
 }
 
 void RepairTransaction::PutEntry(const StoredEntry& entry) {
-  AppendOperation(Operation::kPut, entry.key, entry.value, &writes_[entry.partition]);
+  AppendOperation(RepairOperation::kPut, entry.key, entry.value, &writes_[entry.partition]);
 }
 
 void RepairTransaction::DeleteEntry(const StoredEntry& entry) {
-  AppendOperation(Operation::kDelete, entry.key, "", &writes_[entry.partition]);
+  AppendOperation(RepairOperation::kDelete, entry.key, "", &writes_[entry.partition]);
 }
 
 void RepairTransaction::JoinEntries(PartitionId partition, std::string_view key,
                                     std::span<const std::string> part_keys) {
   std::string operand;
   for (const std::string& part_key : part_keys) ByteWriter(&operand).WriteString(part_key);
-  AppendOperation(Operation::kJoin, key, operand, &writes_[partition]);
+  AppendOperation(RepairOperation::kJoin, key, operand, &writes_[partition]);
 }
 
 Status RepairTransaction::SendWrites() {

@@ -23,7 +23,7 @@ using access::LockMode;
 using access::LockRetention;
 using Kind = Mutation::Kind;
 
-constexpr size_t kMaxBatchSize = size_t{4} << 20;
+constexpr size_t kMaxEntryBatchSize = size_t{4} << 20;
 // Their key change records are encoded without a yield.
 constexpr size_t kMaxPendingMoveSize = 256 << 10;
 constexpr size_t kMutationsPerYield = 256;
@@ -219,7 +219,7 @@ Status RemoteEntryWriter::Apply(PartitionId partition, const Mutation& mutation,
 Status RemoteEntryWriter::AddToBatch(PartitionId partition, const Mutation& mutation,
                                      const Constraint& constraint) {
   // A full batch waits for the next mutation, so that Finish() can still be the only call.
-  if (batch_size_ >= kMaxBatchSize) TL_RETURN_IF_ERROR(SendBatches(/*is_last=*/false));
+  if (batch_size_ >= kMaxEntryBatchSize) TL_RETURN_IF_ERROR(SendBatches(/*is_last=*/false));
   const size_t index = std::ranges::find(constraints_, constraint) - constraints_.begin();
   if (index == constraints_.size()) constraints_.push_back(constraint);
   if (!known_entries_.empty()) UpdateKnownEntry(partition, mutation);

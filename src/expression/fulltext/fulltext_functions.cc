@@ -101,7 +101,7 @@ Value MergeCounts(const Invocation& call) {
 
 constexpr unsigned kIgnoresNull = Function::kAcceptsNull | Function::kNeverNull;
 
-constexpr Function kFunctions[] = {
+constexpr Function kFulltextFunctions[] = {
     {FunctionId::kFulltextMatch, "fulltext_match", "xiix|v*", InferBoolean,
      UnwrapResult<MatchDocument>, kIgnoresNull},
     {FunctionId::kFulltextRank, "fulltext_rank", "xiix|v*", InferDouble, UnwrapResult<RankDocument>,
@@ -111,7 +111,7 @@ constexpr Function kFunctions[] = {
 
 }  // namespace
 
-std::span<const Function> GetFulltextFunctions() { return kFunctions; }
+std::span<const Function> GetFulltextFunctions() { return kFulltextFunctions; }
 
 }  // namespace twinleaf::expression
 

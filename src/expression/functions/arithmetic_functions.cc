@@ -222,7 +222,7 @@ Value Negate(const Invocation& call) {
   return StoreInteger(-number.GetInt128(), call.node, call.context, result);
 }
 
-constexpr Function kFunctions[] = {
+constexpr Function kArithmeticFunctions[] = {
     {FunctionId::kAdd, "+", "vv", BindArithmetic<kAdd>},
     {FunctionId::kSubtract, "-", "vv", BindArithmetic<kSubtract>},
     {FunctionId::kSignedSubtract, "signed_subtract", "vv",
@@ -253,6 +253,6 @@ Decimal DivideDecimals(const Decimal& dividend, const Decimal& divisor) {
   return dividend.Divide(divisor, std::min(scale, Decimal::kMaxScale));
 }
 
-std::span<const Function> GetArithmeticFunctions() { return kFunctions; }
+std::span<const Function> GetArithmeticFunctions() { return kArithmeticFunctions; }
 
 }  // namespace twinleaf::expression

@@ -91,36 +91,38 @@ StatusOr<ExpressionPtr> BindBitOperator(Expression::Definition definition) {
                   std::move(definition.arguments));
 }
 
-constexpr unsigned kNeverNull = Function::kNeverNull;
-
-constexpr Function kFunctions[] = {
+constexpr Function kBitFunctions[] = {
     {FunctionId::kBitwiseAnd, "&", "uu", BindBitOperator<2, CombineBits<std::bit_and<>>>,
-     kNeverNull},
-    {FunctionId::kBitwiseOr, "|", "uu", BindBitOperator<2, CombineBits<std::bit_or<>>>, kNeverNull},
+     Function::kNeverNull},
+    {FunctionId::kBitwiseOr, "|", "uu", BindBitOperator<2, CombineBits<std::bit_or<>>>,
+     Function::kNeverNull},
     {FunctionId::kBitwiseXor, "^", "uu", BindBitOperator<2, CombineBits<std::bit_xor<>>>,
-     kNeverNull},
-    {FunctionId::kShiftLeft, "<<", "uu", BindBitOperator<1, CombineBits<ShiftLeft>>, kNeverNull},
-    {FunctionId::kShiftRight, ">>", "uu", BindBitOperator<1, CombineBits<ShiftRight>>, kNeverNull},
-    {FunctionId::kBitwiseNot, "~", "u", BindBitOperator<1, InvertBits>, kNeverNull},
+     Function::kNeverNull},
+    {FunctionId::kShiftLeft, "<<", "uu", BindBitOperator<1, CombineBits<ShiftLeft>>,
+     Function::kNeverNull},
+    {FunctionId::kShiftRight, ">>", "uu", BindBitOperator<1, CombineBits<ShiftRight>>,
+     Function::kNeverNull},
+    {FunctionId::kBitwiseNot, "~", "u", BindBitOperator<1, InvertBits>, Function::kNeverNull},
     {FunctionId::kBitCount, "bit_count", "u", BindBitOperator<1, CountBits, InferInteger>,
-     kNeverNull},
+     Function::kNeverNull},
     {FunctionId::kBytewiseAnd, "bytewise_&", "ss", InferFirstString, CombineBytes<std::bit_and<>>,
-     kNeverNull},
+     Function::kNeverNull},
     {FunctionId::kBytewiseOr, "bytewise_|", "ss", InferFirstString, CombineBytes<std::bit_or<>>,
-     kNeverNull},
+     Function::kNeverNull},
     {FunctionId::kBytewiseXor, "bytewise_^", "ss", InferFirstString, CombineBytes<std::bit_xor<>>,
-     kNeverNull},
+     Function::kNeverNull},
     {FunctionId::kBytewiseShiftLeft, "bytewise_<<", "su", InferFirstString, ShiftBytes<1>,
-     kNeverNull},
+     Function::kNeverNull},
     {FunctionId::kBytewiseShiftRight, "bytewise_>>", "su", InferFirstString, ShiftBytes<-1>,
-     kNeverNull},
-    {FunctionId::kBytewiseNot, "bytewise_~", "s", InferFirstString, InvertBytes, kNeverNull},
+     Function::kNeverNull},
+    {FunctionId::kBytewiseNot, "bytewise_~", "s", InferFirstString, InvertBytes,
+     Function::kNeverNull},
     {FunctionId::kBytewiseBitCount, "bytewise_bit_count", "s", InferInteger, CountBitsInBytes,
-     kNeverNull},
+     Function::kNeverNull},
 };
 
 }  // namespace
 
-std::span<const Function> GetBitFunctions() { return kFunctions; }
+std::span<const Function> GetBitFunctions() { return kBitFunctions; }
 
 }  // namespace twinleaf::expression

@@ -86,7 +86,7 @@ Value RoundTimeText(const Invocation& call) {
   return Value::String(FormatValue(Value::Time(rounded), DataType::Temporal(TypeId::kTime, scale)));
 }
 
-DataType InferDateTime(const TypeInput& /*input*/) {
+DataType InferDateTimeCast(const TypeInput& /*input*/) {
   return DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits);
 }
 
@@ -185,9 +185,10 @@ Value ConvertFloatOperand(const Invocation& call) {
   return is_equal ? stored : call.arguments[0];
 }
 
-constexpr Function kFunctions[] = {
+constexpr Function kCastFunctions[] = {
     {FunctionId::kYearOperand, "year_operand", "v", InferDouble, ConvertYearOperand},
-    {FunctionId::kDatetimeOperand, "datetime_operand", "D", InferDateTime, ConvertDateTimeOperand},
+    {FunctionId::kDatetimeOperand, "datetime_operand", "D", InferDateTimeCast,
+     ConvertDateTimeOperand},
     {FunctionId::kTimestampOperand, "timestamp_operand", "vi", InferTimestamp,
      ConvertTimestampOperand, Function::kNeverNull},
     {FunctionId::kDecimalOperand, "decimal_operand", "N|v", InferWidestDecimal,
@@ -215,6 +216,6 @@ constexpr Function kFunctions[] = {
 
 }  // namespace
 
-std::span<const Function> GetCastFunctions() { return kFunctions; }
+std::span<const Function> GetCastFunctions() { return kCastFunctions; }
 
 }  // namespace twinleaf::expression

@@ -279,7 +279,7 @@ StatusOr<ExpressionPtr> BindExtreme(Definition definition) {
                                              std::move(date_type));
 }
 
-constexpr Function kFunctions[] = {
+constexpr Function kComparisonFunctions[] = {
     {FunctionId::kEqual, "=", "vv", BindComparison<RelationNode<std::equal_to<>>>},
     {FunctionId::kNotEqual, "<> !=", "vv", BindComparison<RelationNode<std::not_equal_to<>>>},
     {FunctionId::kLess, "<", "vv", BindComparison<RelationNode<std::less<>>>},
@@ -304,6 +304,6 @@ Status MakeLikeLimitError() {
                    "The LIKE pattern needs too many steps to match this text.");
 }
 
-std::span<const Function> GetComparisonFunctions() { return kFunctions; }
+std::span<const Function> GetComparisonFunctions() { return kComparisonFunctions; }
 
 }  // namespace twinleaf::expression

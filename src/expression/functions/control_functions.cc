@@ -351,7 +351,7 @@ StatusOr<ExpressionPtr> BindSingleRow(Definition definition) {
 
 using enum Truth;
 
-constexpr Function kFunctions[] = {
+constexpr Function kControlFunctions[] = {
     {FunctionId::kAnd, "and", "v|v*", BindJunction<false>},
     {FunctionId::kOr, "or", "v|v*", BindJunction<true>},
     {FunctionId::kXor, "xor", "nn", InferBoolean, ExclusiveOr, Function::kNeverNull},
@@ -398,6 +398,6 @@ ExpressionPtr ConvertBranches(const Expression& operand, Conversion conversion) 
   return node == nullptr ? nullptr : node->ConvertResults(conversion);
 }
 
-std::span<const Function> GetControlFunctions() { return kFunctions; }
+std::span<const Function> GetControlFunctions() { return kControlFunctions; }
 
 }  // namespace twinleaf::expression

@@ -345,7 +345,7 @@ Value ParseFormatted(const Invocation& call) {
   return id == TypeId::kDate ? Value::FromDate(*time) : Value::FromDateTime(*time);
 }
 
-constexpr Function kFunctions[] = {
+constexpr Function kDateFormatFunctions[] = {
     {FunctionId::kDateFormat, "date_format", "zx", InferFormatted, FormatDate},
     {FunctionId::kTimeFormat, "time_format", "tx", InferFormatted, FormatTime},
     {FunctionId::kStrToDate, "str_to_date", "xx", InferParsed, ParseFormatted},
@@ -353,6 +353,6 @@ constexpr Function kFunctions[] = {
 
 }  // namespace
 
-std::span<const Function> GetDateFormatFunctions() { return kFunctions; }
+std::span<const Function> GetDateFormatFunctions() { return kDateFormatFunctions; }
 
 }  // namespace twinleaf::expression

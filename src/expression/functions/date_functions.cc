@@ -232,7 +232,7 @@ StatusOr<Value> SubtractPeriods(const Invocation& call) {
 
 constexpr unsigned kClock = kUsesStatementTime | Function::kNeverNull;
 
-constexpr Function kFunctions[] = {
+constexpr Function kDateFunctions[] = {
     {FunctionId::kNow, "now current_timestamp localtime localtimestamp", "|v",
      BindClock<TypeId::kDateTime>, kClock},
     {FunctionId::kSysdate, "sysdate", "|v", BindClock<TypeId::kDateTime>, kClock | kVolatile},
@@ -321,6 +321,6 @@ Value MakeClampedTime(const Invocation& call, int64_t microseconds) {
   return Value::Time(std::clamp(microseconds, -kMaxTime, kMaxTime));
 }
 
-std::span<const Function> GetDateFunctions() { return kFunctions; }
+std::span<const Function> GetDateFunctions() { return kDateFunctions; }
 
 }  // namespace twinleaf::expression

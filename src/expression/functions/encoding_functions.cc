@@ -305,7 +305,7 @@ Value SubtractGtids(const Invocation& call) {
   return TestsSubset ? Value::Bool(left->empty()) : Value::String(left->Format());
 }
 
-constexpr Function kFunctions[] = {
+constexpr Function kEncodingFunctions[] = {
     {FunctionId::kHex, "hex", "v", InferExpandedString<2, kDefaultCollation>, EncodeHex},
     {FunctionId::kUnhex, "unhex", "x", InferExpandedString<1, Collation::kBinary>, DecodeHex},
     {FunctionId::kConv, "conv", "vii", InferVarchar<65>,
@@ -350,6 +350,6 @@ constexpr Function kFunctions[] = {
 
 }  // namespace
 
-std::span<const Function> GetEncodingFunctions() { return kFunctions; }
+std::span<const Function> GetEncodingFunctions() { return kEncodingFunctions; }
 
 }  // namespace twinleaf::expression

@@ -278,7 +278,7 @@ Value SubtractDates(const Invocation& call) {
   return Value::Int(GetDayNumber(call.GetDateTime(0)) - GetDayNumber(call.GetDateTime(1)));
 }
 
-constexpr Function kFunctions[] = {
+constexpr Function kIntervalFunctions[] = {
     {FunctionId::kDateAdd, "date_add", "vvv", BindWithUnit<2, InferDateSum, AddInterval<1>>},
     {FunctionId::kDateSub, "date_sub", "vvv", BindWithUnit<2, InferDateSum, AddInterval<-1>>},
     {FunctionId::kTimestampdiff, "timestampdiff", "vdd",
@@ -292,6 +292,6 @@ constexpr Function kFunctions[] = {
 
 }  // namespace
 
-std::span<const Function> GetIntervalFunctions() { return kFunctions; }
+std::span<const Function> GetIntervalFunctions() { return kIntervalFunctions; }
 
 }  // namespace twinleaf::expression

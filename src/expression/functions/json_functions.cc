@@ -70,7 +70,7 @@ StatusOr<Value> MakeObject(const Invocation& call) {
   return MakeJsonValue(object);
 }
 
-StatusOr<Value> Extract(const Invocation& call) {
+StatusOr<Value> ExtractJson(const Invocation& call) {
   JsonDocument root = GetDocument(call, 0);
   JsonBuilder array;
   for (size_t i = 1; i < call.size(); ++i) {
@@ -112,7 +112,7 @@ StatusOr<Value> Unquote(const Invocation& call) {
   return GetJsonScalar(document);
 }
 
-Value Quote(const Invocation& call) {
+Value QuoteJson(const Invocation& call) {
   if (!call.GetType(0).IsString()) return call.Fail(MakeArgumentTypeError(call));
   const std::string quoted = FormatJson(call.GetString(0));
   return quoted.size() > kMaxStringSize ? call.ReportTooLarge() : Value::String(quoted);
@@ -463,19 +463,18 @@ DataType InferJsonText(const TypeInput& /*input*/) {
   return DataType::Text(kLongTextLength, Collation::kUtf8mb4Bin);
 }
 
-constexpr unsigned kAcceptsNull = Function::kAcceptsNull;
-
-constexpr Function kFunctions[] = {
-    {FunctionId::kJsonArray, "json_array", "|q*", InferJson, UnwrapResult<MakeArray>, kAcceptsNull},
+constexpr Function kJsonFunctionTable[] = {
+    {FunctionId::kJsonArray, "json_array", "|q*", InferJson, UnwrapResult<MakeArray>,
+     Function::kAcceptsNull},
     {FunctionId::kJsonObject, "json_object", "|xq*", InferJson, UnwrapResult<MakeObject>,
-     kAcceptsNull},
-    {FunctionId::kJsonExtract, "json_extract", "jx|x*", InferJson, UnwrapResult<Extract>},
+     Function::kAcceptsNull},
+    {FunctionId::kJsonExtract, "json_extract", "jx|x*", InferJson, UnwrapResult<ExtractJson>},
     {FunctionId::kJsonValue, "json_value", "jx",
      InferVarchar<kJsonValueLength, Collation::kUtf8mb4NoPadBin>, UnwrapResult<ExtractText>},
     {FunctionId::kJsonUnquote, "json_unquote", "x", InferJsonText, UnwrapResult<Unquote>},
-    {FunctionId::kJsonQuote, "json_quote", "x", InferJsonText, Quote},
+    {FunctionId::kJsonQuote, "json_quote", "x", InferJsonText, QuoteJson},
     {FunctionId::kJsonPretty, "json_pretty", "j", InferJsonText, UnwrapResult<FormatPretty>},
-    {FunctionId::kJsonValid, "json_valid", "v", InferBoolean, IsValid, kAcceptsNull},
+    {FunctionId::kJsonValid, "json_valid", "v", InferBoolean, IsValid, Function::kAcceptsNull},
     {FunctionId::kJsonValidBytes, "json_valid_bytes", "x", InferBoolean,
      [](const Invocation& call) { return Value::Bool(ParseJson(call.GetString(0)).ok()); }},
     {FunctionId::kJsonType, "json_type", "j", InferVarchar<17, Collation::kUtf8mb4Bin>, GetType},
@@ -488,28 +487,28 @@ constexpr Function kFunctions[] = {
     {FunctionId::kJsonContainsPath, "json_contains_path", "jxx|x*", InferBoolean,
      UnwrapResult<TestPaths>},
     {FunctionId::kJsonSearch, "json_search", "jxx|x*", InferJson, UnwrapResult<SearchStrings>,
-     kAcceptsNull},
+     Function::kAcceptsNull},
     {FunctionId::kJsonOverlaps, "json_overlaps", "jj", InferBoolean, TestOverlap},
     {FunctionId::kMemberOf, "member_of", "qj", InferBoolean, TestMembership},
     {FunctionId::kJsonSet, "json_set", "jxq|xq*", InferJson, UnwrapResult<EditDocument<Edit::kSet>>,
-     kAcceptsNull},
+     Function::kAcceptsNull},
     {FunctionId::kJsonInsert, "json_insert", "jxq|xq*", InferJson,
-     UnwrapResult<EditDocument<Edit::kInsert>>, kAcceptsNull},
+     UnwrapResult<EditDocument<Edit::kInsert>>, Function::kAcceptsNull},
     {FunctionId::kJsonReplace, "json_replace", "jxq|xq*", InferJson,
-     UnwrapResult<EditDocument<Edit::kReplace>>, kAcceptsNull},
+     UnwrapResult<EditDocument<Edit::kReplace>>, Function::kAcceptsNull},
     {FunctionId::kJsonArrayAppend, "json_array_append", "jxq|xq*", InferJson,
-     UnwrapResult<EditDocument<Edit::kArrayAppend>>, kAcceptsNull},
+     UnwrapResult<EditDocument<Edit::kArrayAppend>>, Function::kAcceptsNull},
     {FunctionId::kJsonArrayInsert, "json_array_insert", "jxq|xq*", InferJson,
-     UnwrapResult<EditDocument<Edit::kArrayInsert>>, kAcceptsNull},
+     UnwrapResult<EditDocument<Edit::kArrayInsert>>, Function::kAcceptsNull},
     {FunctionId::kJsonRemove, "json_remove", "jx|x*", InferJson, UnwrapResult<Remove>},
     {FunctionId::kJsonMergePatch, "json_merge_patch", "jj|j*", InferJson,
-     UnwrapResult<ApplyPatches>, kAcceptsNull},
+     UnwrapResult<ApplyPatches>, Function::kAcceptsNull},
     {FunctionId::kJsonMergePreserve, "json_merge_preserve json_merge", "jj|j*", InferJson,
      UnwrapResult<MergeAll>},
 };
 
 }  // namespace
 
-std::span<const Function> GetJsonFunctions() { return kFunctions; }
+std::span<const Function> GetJsonFunctions() { return kJsonFunctionTable; }
 
 }  // namespace twinleaf::expression

@@ -186,23 +186,25 @@ DataType InferPi(const TypeInput& /*input*/) {
   return type;
 }
 
-constexpr unsigned kNeverNull = Function::kNeverNull;
-
-constexpr Function kFunctions[] = {
-    {FunctionId::kAbs, "abs", "n", InferArithmetic, GetAbsolute, kNeverNull},
+constexpr Function kMathFunctions[] = {
+    {FunctionId::kAbs, "abs", "n", InferArithmetic, GetAbsolute, Function::kNeverNull},
     {FunctionId::kSign, "sign", "n", InferInteger,
      [](const Invocation& call) {
        return Value::Int(std::clamp(CompareNumbers(call.arguments[0], Value::Int(0)), -1, 1));
      },
-     kNeverNull},
-    {FunctionId::kFloor, "floor", "n", InferWholeNumber, Round<Rounding::kFloor>, kNeverNull},
+     Function::kNeverNull},
+    {FunctionId::kFloor, "floor", "n", InferWholeNumber, Round<Rounding::kFloor>,
+     Function::kNeverNull},
     {FunctionId::kCeiling, "ceiling ceil", "n", InferWholeNumber, Round<Rounding::kCeiling>,
-     kNeverNull},
-    {FunctionId::kRound, "round", "n|i", InferRounded, Round<Rounding::kHalfUp>, kNeverNull},
-    {FunctionId::kTruncate, "truncate", "ni", InferRounded, Round<Rounding::kTruncate>, kNeverNull},
-    {FunctionId::kQuotient, "quotient", "nv", InferQuotient, TruncateQuotient, kNeverNull},
+     Function::kNeverNull},
+    {FunctionId::kRound, "round", "n|i", InferRounded, Round<Rounding::kHalfUp>,
+     Function::kNeverNull},
+    {FunctionId::kTruncate, "truncate", "ni", InferRounded, Round<Rounding::kTruncate>,
+     Function::kNeverNull},
+    {FunctionId::kQuotient, "quotient", "nv", InferQuotient, TruncateQuotient,
+     Function::kNeverNull},
     {FunctionId::kUnpaddedText, "unpadded_text", "n", InferVarchar<kMaxDecimalPrecision * 2>,
-     FormatUnpadded, kNeverNull},
+     FormatUnpadded, Function::kNeverNull},
     {FunctionId::kFormat, "format", "ni|x", InferVarchar<448>, FormatNumber,
      Function::kAcceptsNull},
     {FunctionId::kSqrt, "sqrt", "f", InferDouble, ApplyReal<std::sqrt>},
@@ -224,8 +226,9 @@ constexpr Function kFunctions[] = {
     {FunctionId::kRadians, "radians", "f", InferDouble, ApplyReal<ConvertToRadians>,
      Function::kNeverNull},
     {FunctionId::kPi, "pi", "", InferPi,
-     [](const Invocation& /*call*/) { return Value::Double(std::numbers::pi); }, kNeverNull},
-    {FunctionId::kRand, "rand", "|v", BindRandom, kVolatile | kNeverNull},
+     [](const Invocation& /*call*/) { return Value::Double(std::numbers::pi); },
+     Function::kNeverNull},
+    {FunctionId::kRand, "rand", "|v", BindRandom, kVolatile | Function::kNeverNull},
 };
 
 }  // namespace
@@ -237,6 +240,6 @@ uint64_t DrawRandom(EvaluationContext& context) {
   return context.random_state;
 }
 
-std::span<const Function> GetMathFunctions() { return kFunctions; }
+std::span<const Function> GetMathFunctions() { return kMathFunctions; }
 
 }  // namespace twinleaf::expression

@@ -115,7 +115,7 @@ class NullPeerNode final : public Expression {
   }
 };
 
-constexpr Function kFunctions[] = {
+constexpr Function kParameterFunctions[] = {
     {FunctionId::kCompleteDate, "complete_date", "z", InferFirstType, CheckCompleteDate},
     {FunctionId::kUnsignedInput, "unsigned_input", "x", InferFirstType, ConvertUnsignedInput},
     {FunctionId::kBitInput, "bit_input", "x", InferFirstType, ConvertBitInput},
@@ -134,6 +134,6 @@ constexpr Function kFunctions[] = {
 
 }  // namespace
 
-std::span<const Function> GetParameterFunctions() { return kFunctions; }
+std::span<const Function> GetParameterFunctions() { return kParameterFunctions; }
 
 }  // namespace twinleaf::expression

@@ -240,7 +240,7 @@ Value ReplaceRegex(const Invocation& call) {
   return search.Finish(call, has_match ? search.Replace(call) : call.arguments[0]);
 }
 
-constexpr Function kFunctions[] = {
+constexpr Function kRegexFunctionTable[] = {
     {FunctionId::kRegexpLike, "regexp_like", "ss|x", InferBoolean, MatchRegex},
     {FunctionId::kRegexpInstr, "regexp_instr", "ss|iiix", InferInteger, LocateRegex},
     {FunctionId::kRegexpSubstr, "regexp_substr", "ss|iix", InferFirstString, ExtractRegex},
@@ -249,6 +249,6 @@ constexpr Function kFunctions[] = {
 
 }  // namespace
 
-std::span<const Function> GetRegexFunctions() { return kFunctions; }
+std::span<const Function> GetRegexFunctions() { return kRegexFunctionTable; }
 
 }  // namespace twinleaf::expression

@@ -133,7 +133,7 @@ Value SetUserVariable(const Invocation& call) {
 constexpr unsigned kEffect = kNeedsSession | kVolatile | Function::kAcceptsNull;
 constexpr unsigned kPresent = kNeedsSession | Function::kNeverNull;
 
-constexpr Function kFunctions[] = {
+constexpr Function kSessionFunctions[] = {
     {FunctionId::kDatabase, "database schema", "", InferVarchar<64>,
      GetText<&SessionAccess::GetDatabase>, kNeedsSession},
     {FunctionId::kUser, "user session_user system_user", "", InferVarchar<288>,
@@ -181,6 +181,6 @@ constexpr Function kFunctions[] = {
 
 }  // namespace
 
-std::span<const Function> GetSessionFunctions() { return kFunctions; }
+std::span<const Function> GetSessionFunctions() { return kSessionFunctions; }
 
 }  // namespace twinleaf::expression

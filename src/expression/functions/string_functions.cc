@@ -384,27 +384,25 @@ Value GetCollationName(const Invocation& call) {
       GetCollationInfo(type.id == TypeId::kJson ? Collation::kUtf8mb4Bin : type.collation).*Name);
 }
 
-constexpr unsigned kNeverNull = Function::kNeverNull;
-constexpr unsigned kAcceptsNull = Function::kAcceptsNull;
-
-constexpr Function kFunctions[] = {
+constexpr Function kStringFunctions[] = {
     {FunctionId::kConcat, "concat", "s|s*", InferConcatenation, Concatenate},
     {FunctionId::kConcatWs, "concat_ws", "ss|s*", InferJoin, ConcatenateWithSeparator,
-     kAcceptsNull},
-    {FunctionId::kMakeSet, "make_set", "us|s*", InferJoin, MakeSet, kAcceptsNull},
-    {FunctionId::kLength, "length octet_length", "s", InferInteger, CountBytes<1>, kNeverNull},
-    {FunctionId::kBitLength, "bit_length", "s", InferInteger, CountBytes<8>, kNeverNull},
+     Function::kAcceptsNull},
+    {FunctionId::kMakeSet, "make_set", "us|s*", InferJoin, MakeSet, Function::kAcceptsNull},
+    {FunctionId::kLength, "length octet_length", "s", InferInteger, CountBytes<1>,
+     Function::kNeverNull},
+    {FunctionId::kBitLength, "bit_length", "s", InferInteger, CountBytes<8>, Function::kNeverNull},
     {FunctionId::kCharLength, "char_length character_length", "s", InferInteger,
      [](const Invocation& call) { return Value::Int(GetLength(call, call.GetString(0))); },
-     kNeverNull},
+     Function::kNeverNull},
     {FunctionId::kUpper, "upper ucase", "s", InferFirstString, ChangeCase<LetterCase::kUpper>},
     {FunctionId::kLower, "lower lcase", "s", InferFirstString, ChangeCase<LetterCase::kLower>},
     {FunctionId::kLeft, "left", "si", InferLeftOrRight, TakeLeft},
     {FunctionId::kRight, "right", "si", InferLeftOrRight, TakeRight},
     {FunctionId::kSubstring, "substring substr mid", "si|i", InferSubstring, TakeSubstring},
     {FunctionId::kSubstringIndex, "substring_index", "sxi", InferFirstString, TakeSubstringByIndex},
-    {FunctionId::kLocate, "locate position", "xs|i", InferInteger, Locate, kNeverNull},
-    {FunctionId::kInstr, "instr", "sx", InferInteger, LocateInString, kNeverNull},
+    {FunctionId::kLocate, "locate position", "xs|i", InferInteger, Locate, Function::kNeverNull},
+    {FunctionId::kInstr, "instr", "sx", InferInteger, LocateInString, Function::kNeverNull},
     {FunctionId::kReplace, "replace", "sxx", InferReplacement, Replace},
     {FunctionId::kInsert, "insert", "siix", InferConcatenation, Insert},
     {FunctionId::kRepeat, "repeat", "si", InferCountedString<true>, Repeat},
@@ -415,32 +413,33 @@ constexpr Function kFunctions[] = {
     {FunctionId::kLtrim, "ltrim", "s|x", InferFirstString, Trim<true, false>},
     {FunctionId::kRtrim, "rtrim", "s|x", InferFirstString, Trim<false, true>},
     {FunctionId::kReverse, "reverse", "s", InferFirstString, Reverse},
-    {FunctionId::kAscii, "ascii", "s", InferInteger, GetFirstCode<false>, kNeverNull},
-    {FunctionId::kOrd, "ord", "s", InferInteger, GetFirstCode<true>, kNeverNull},
+    {FunctionId::kAscii, "ascii", "s", InferInteger, GetFirstCode<false>, Function::kNeverNull},
+    {FunctionId::kOrd, "ord", "s", InferInteger, GetFirstCode<true>, Function::kNeverNull},
     {FunctionId::kChar, "char", "u|u*",
      [](const TypeInput& input) {
        return MakeStringType(4 * input.arguments.size(), Collation::kBinary);
      },
-     MakeCharacters, kAcceptsNull},
-    {FunctionId::kElt, "elt", "is|s*", InferConcatenation, SelectElement, kAcceptsNull},
-    {FunctionId::kField, "field", "cv|v*", InferInteger, FindField, kAcceptsNull | kNeverNull},
-    {FunctionId::kFindInSet, "find_in_set", "ss", InferInteger, FindInSet, kNeverNull},
+     MakeCharacters, Function::kAcceptsNull},
+    {FunctionId::kElt, "elt", "is|s*", InferConcatenation, SelectElement, Function::kAcceptsNull},
+    {FunctionId::kField, "field", "cv|v*", InferInteger, FindField,
+     Function::kAcceptsNull | Function::kNeverNull},
+    {FunctionId::kFindInSet, "find_in_set", "ss", InferInteger, FindInSet, Function::kNeverNull},
     {FunctionId::kQuote, "quote", "s",
      [](const TypeInput& input) {
        return MakeStringType(2 * input.GetLength(0) + 4, input.collation);
      },
-     Quote, kAcceptsNull},
-    {FunctionId::kCollate, "collate", "xx", BindCollationChange<false>, kNeverNull},
+     Quote, Function::kAcceptsNull},
+    {FunctionId::kCollate, "collate", "xx", BindCollationChange<false>, Function::kNeverNull},
     {FunctionId::kConvertUsing, "convert_using", "vv", BindCollationChange<true>},
     {FunctionId::kBinary, "binary", "v", BindBinary},
     {FunctionId::kCharset, "charset", "v", InferVarchar<64>,
-     GetCollationName<&CollationInfo::character_set_name>, kAcceptsNull},
+     GetCollationName<&CollationInfo::character_set_name>, Function::kAcceptsNull},
     {FunctionId::kCollation, "collation", "v", InferVarchar<64>,
-     GetCollationName<&CollationInfo::name>, kAcceptsNull},
+     GetCollationName<&CollationInfo::name>, Function::kAcceptsNull},
 };
 
 }  // namespace
 
-std::span<const Function> GetStringFunctions() { return kFunctions; }
+std::span<const Function> GetStringFunctions() { return kStringFunctions; }
 
 }  // namespace twinleaf::expression

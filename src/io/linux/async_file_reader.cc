@@ -17,8 +17,8 @@
 namespace twinleaf::io {
 namespace {
 
-constexpr unsigned kRingSize = 1024;
-constexpr auto kSubmitRetryDelay = std::chrono::milliseconds(1);
+constexpr unsigned kReadRingSize = 1024;
+constexpr auto kReadSubmitRetryDelay = std::chrono::milliseconds(1);
 
 class IoUringFileReader final : public AsyncFileReader, private EpollLoop::Watcher {
  public:
@@ -42,7 +42,7 @@ class IoUringFileReader final : public AsyncFileReader, private EpollLoop::Watch
 
   bool StartRead(int descriptor, uint64_t offset, std::span<char> buffer,
                  Callback callback) override {
-    if (callbacks_.size() == kRingSize) return false;
+    if (callbacks_.size() == kReadRingSize) return false;
     if (new_reads_.empty()) {
       loop_.DeferFlush([this] {
         submission_thread_.Submit(
@@ -75,7 +75,7 @@ class IoUringFileReader final : public AsyncFileReader, private EpollLoop::Watch
       TL_CHECK(result >= 0 || result == -EAGAIN, "io_uring_submit returned {}", result);
       if (io_uring_sq_ready(&ring_) == 0) return;
       // The kernel lacked memory for the rest.
-      std::this_thread::sleep_for(kSubmitRetryDelay);
+      std::this_thread::sleep_for(kReadSubmitRetryDelay);
     }
   }
 
@@ -102,7 +102,7 @@ class IoUringFileReader final : public AsyncFileReader, private EpollLoop::Watch
 std::unique_ptr<AsyncFileReader> AsyncFileReader::Create(EventLoop* loop) {
   auto* epoll_loop = dynamic_cast<EpollLoop*>(loop);
   io_uring ring{};
-  if (epoll_loop == nullptr || io_uring_queue_init(kRingSize, &ring, 0) != 0) return nullptr;
+  if (epoll_loop == nullptr || io_uring_queue_init(kReadRingSize, &ring, 0) != 0) return nullptr;
   auto reader = std::make_unique<IoUringFileReader>(ring, epoll_loop);
   if (!reader->WatchRing().ok()) return nullptr;
   return reader;

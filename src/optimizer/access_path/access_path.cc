@@ -17,7 +17,7 @@ using expression::FunctionId;
 
 constexpr double kSmallTableRowCount = 1e5;  // Of a reference table or an unsharded one.
 constexpr double kPartitionRowCount = 1e4;
-constexpr double kEqualitySelectivity = 1e-3;
+constexpr double kKeyEqualitySelectivity = 1e-3;
 // A join column is assumed to be a foreign key with few rows for each value.
 constexpr double kJoinSelectivity = 1e-5;
 constexpr double kBoundSelectivity = 0.1;
@@ -26,7 +26,7 @@ constexpr double kBoundSelectivity = 0.1;
 constexpr double kClosedRangeSelectivity = 1.2e-3;
 constexpr double kCategorySelectivity = 1.5e-3;
 constexpr double kRowsPerShardKey = 100;  // A shard key has many values by design.
-constexpr double kOtherSelectivity = 0.3;
+constexpr double kResidualSelectivity = 0.3;
 
 constexpr double kOrderedLimitFactor = 0.01;
 constexpr double kProbeCost = 2;          // Of changing over to an alternative in one partition.
@@ -72,7 +72,7 @@ bool HasKeyValues(const plan::Route& route) { return !route.keys.empty() && !rou
 
 double EstimateEqualitySelectivity(const DataType& column, bool is_join) {
   if (is_join) return kJoinSelectivity;
-  return column.IsInteger() && column.id != TypeId::kTinyInt ? kEqualitySelectivity
+  return column.IsInteger() && column.id != TypeId::kTinyInt ? kKeyEqualitySelectivity
                                                              : kCategorySelectivity;
 }
 
@@ -376,9 +376,9 @@ double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_s
     } else if (conjunct->IsCall(FunctionId::kIn) || conjunct->IsCall(FunctionId::kOr)) {
       selectivity *=
           std::min(kBoundSelectivity,
-                   kEqualitySelectivity * static_cast<double>(conjunct->arguments().size()));
+                   kKeyEqualitySelectivity * static_cast<double>(conjunct->arguments().size()));
     } else {
-      selectivity *= kOtherSelectivity;
+      selectivity *= kResidualSelectivity;
     }
   }
   return selectivity;

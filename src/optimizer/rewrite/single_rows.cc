@@ -11,7 +11,7 @@
 namespace twinleaf::optimizer {
 namespace {
 
-constexpr size_t kMaxSourceCount = 8;
+constexpr size_t kMaxSingleRowSourceCount = 8;
 
 // Returns whether `conjunct` equates the column in `slot` with one key that reads no
 // `unread_slots`.
@@ -51,7 +51,7 @@ std::optional<SingleRowSplit> SplitOffSingleRows(const LogicalQuery& query,
                                                  const LogicalStatement& statement) {
   const auto has_lock = [](const Source* table) { return table->lock.has_value(); };
   if (query.is_grouped || query.is_distinct || !query.windows.empty() ||
-      query.from.sources.size() > kMaxSourceCount || statement.volatile_call_count != 0 ||
+      query.from.sources.size() > kMaxSingleRowSourceCount || statement.volatile_call_count != 0 ||
       statement.assigns_variables || statement.default_lock ||
       std::ranges::any_of(ListTables(query), has_lock)) {
     return std::nullopt;

@@ -13,7 +13,8 @@ namespace {
 
 // A block holds the XXH3-64 of its other bytes, the format version (32 bits), the size of its
 // entries as a varint, the entries, and zeros.
-constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kWitnessPositions>();
+constexpr uint32_t kPositionsFormatVersion =
+    GetConstantFormatVersion<StoredFormat::kWitnessPositions>();
 constexpr size_t kMaxEntriesSize = io::kBlockSize - 14;
 // A turn appends this many bytes of changes.
 constexpr uint64_t kTimeSliceSize = 15 * io::kBlockSize;
@@ -35,7 +36,7 @@ class BlockEncoder {
   void SealBlock() {
     std::string body;
     ByteWriter writer(&body);
-    writer.WriteFixed(kFormatVersion);
+    writer.WriteFixed(kPositionsFormatVersion);
     writer.WriteString(std::exchange(entries_, {}));
     body.resize(io::kBlockSize - sizeof(uint64_t));
     ByteWriter(&blocks_).WriteFixed<uint64_t>(XXH3_64bits(body.data(), body.size()));
@@ -84,9 +85,9 @@ Status WitnessStore::LoadFile(io::File& file, const std::string& path) {
     const auto checksum = block.ReadFixed<uint64_t>();
     if (checksum != XXH3_64bits(block.remaining().data(), block.remaining().size())) continue;
     const auto version = block.ReadFixed<uint32_t>();
-    if (version == 0 || version > kFormatVersion) {
+    if (version == 0 || version > kPositionsFormatVersion) {
       return MakeError(errors::kUnsupported, "{} has format version {}, expected 1 to {}", path,
-                       version, kFormatVersion);
+                       version, kPositionsFormatVersion);
     }
     for (ByteReader reader(block.ReadString()); !reader.empty();) {
       const WitnessEntry entry = ReadWitnessEntry(reader, /*has_fence_epoch=*/version >= 2);

@@ -10,19 +10,19 @@
 namespace twinleaf::sql {
 namespace {
 
-using Kind = ReplicationStatement::Kind;
+using ReplicationKind = ReplicationStatement::Kind;
 
-constexpr std::pair<std::string_view, Kind> kPhrases[] = {
-    {"SHOW BINARY LOG STATUS", Kind::kShowBinaryLogStatus},
-    {"SHOW MASTER STATUS", Kind::kShowBinaryLogStatus},
-    {"SHOW BINARY LOGS", Kind::kShowBinaryLogs},
-    {"SHOW MASTER LOGS", Kind::kShowBinaryLogs},
-    {"SHOW REPLICA STATUS", Kind::kShowReplicaStatus},
-    {"SHOW SLAVE STATUS", Kind::kShowReplicaStatus},
-    {"CHANGE REPLICATION SOURCE TO", Kind::kChangeSource},
-    {"START REPLICA", Kind::kStartReplica},
-    {"STOP REPLICA", Kind::kStopReplica},
-    {"RESET REPLICA ALL", Kind::kResetReplica},
+constexpr std::pair<std::string_view, ReplicationKind> kPhrases[] = {
+    {"SHOW BINARY LOG STATUS", ReplicationKind::kShowBinaryLogStatus},
+    {"SHOW MASTER STATUS", ReplicationKind::kShowBinaryLogStatus},
+    {"SHOW BINARY LOGS", ReplicationKind::kShowBinaryLogs},
+    {"SHOW MASTER LOGS", ReplicationKind::kShowBinaryLogs},
+    {"SHOW REPLICA STATUS", ReplicationKind::kShowReplicaStatus},
+    {"SHOW SLAVE STATUS", ReplicationKind::kShowReplicaStatus},
+    {"CHANGE REPLICATION SOURCE TO", ReplicationKind::kChangeSource},
+    {"START REPLICA", ReplicationKind::kStartReplica},
+    {"STOP REPLICA", ReplicationKind::kStopReplica},
+    {"RESET REPLICA ALL", ReplicationKind::kResetReplica},
 };
 
 std::pair<std::string, std::string> ReadSourceOption(TokenStream& tokens) {
@@ -39,7 +39,8 @@ std::optional<ReplicationStatement> AcceptReplicationStatement(TokenStream& toke
   for (const auto& [phrase, kind] : kPhrases) {
     if (!tokens.Accept(phrase)) continue;
     ReplicationStatement statement{kind};
-    if (kind == Kind::kChangeSource) statement.options = ReadList(tokens, ReadSourceOption);
+    if (kind == ReplicationKind::kChangeSource)
+      statement.options = ReadList(tokens, ReadSourceOption);
     tokens.RefuseAny({"IO_THREAD", "SQL_THREAD", "UNTIL", "USER"}, std::string(phrase) + " ");
     if (tokens.Accept("FOR CHANNEL")) statement.channel = tokens.ReadName();
     return statement;

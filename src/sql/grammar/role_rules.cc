@@ -7,7 +7,7 @@
 namespace twinleaf::sql {
 namespace {
 
-using Kind = RoleStatement::Kind;
+using RoleKind = RoleStatement::Kind;
 
 // Returns whether a list of account names follows `offset`, and then `keyword`.
 bool IsRoleList(const TokenStream& tokens, size_t offset, std::string_view keyword) {
@@ -21,7 +21,8 @@ bool IsRoleList(const TokenStream& tokens, size_t offset, std::string_view keywo
 void ReadRoleSelection(TokenStream& tokens, RoleStatement& statement) {
   if (tokens.Accept("NONE")) return;
   statement.selects_other_roles = tokens.Accept("ALL");
-  if (!statement.selects_other_roles || (statement.kind == Kind::kSet && tokens.Accept("EXCEPT"))) {
+  if (!statement.selects_other_roles ||
+      (statement.kind == RoleKind::kSet && tokens.Accept("EXCEPT"))) {
     statement.roles = ReadList(tokens, ReadUserName);
   }
 }
@@ -32,29 +33,29 @@ std::optional<RoleStatement> AcceptRoleStatement(TokenStream& tokens) {
   RoleStatement statement;
   if (tokens.Is("GRANT") && IsRoleList(tokens, 1, "TO")) {
     tokens.Advance();
-    statement = {Kind::kGrant, ReadList(tokens, ReadUserName)};
+    statement = {RoleKind::kGrant, ReadList(tokens, ReadUserName)};
     tokens.Expect("TO");
     statement.accounts = ReadList(tokens, ReadUserName);
     statement.with_admin_option = tokens.Accept("WITH ADMIN OPTION");
   } else if (tokens.Is("REVOKE") && IsRoleList(tokens, tokens.Is("IF EXISTS", 1) ? 3 : 1, "FROM")) {
     tokens.Advance();
-    statement = {.kind = Kind::kRevoke, .if_exists = tokens.Accept("IF EXISTS")};
+    statement = {.kind = RoleKind::kRevoke, .if_exists = tokens.Accept("IF EXISTS")};
     statement.roles = ReadList(tokens, ReadUserName);
     tokens.Expect("FROM");
     statement.accounts = ReadList(tokens, ReadUserName);
   } else if (tokens.Accept("SET ROLE DEFAULT")) {
-    statement.kind = Kind::kReset;
+    statement.kind = RoleKind::kReset;
   } else if (tokens.Accept("SET ROLE")) {
-    statement.kind = Kind::kSet;
+    statement.kind = RoleKind::kSet;
     ReadRoleSelection(tokens, statement);
   } else if (tokens.Accept("SET DEFAULT ROLE")) {
-    statement.kind = Kind::kSetDefault;
+    statement.kind = RoleKind::kSetDefault;
     ReadRoleSelection(tokens, statement);
     tokens.Expect("TO");
     statement.accounts = ReadList(tokens, ReadUserName);
   } else if (tokens.Is("ALTER USER") && IsRoleList(tokens, 2, "DEFAULT ROLE")) {
     tokens.Expect("ALTER USER");
-    statement = {.kind = Kind::kSetDefault, .accounts = {ReadUserName(tokens)}};
+    statement = {.kind = RoleKind::kSetDefault, .accounts = {ReadUserName(tokens)}};
     tokens.Expect("DEFAULT ROLE");
     ReadRoleSelection(tokens, statement);
   } else {

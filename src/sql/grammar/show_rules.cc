@@ -6,83 +6,83 @@
 namespace twinleaf::sql {
 namespace {
 
-using Kind = ShowStatement::Kind;
+using ShowKind = ShowStatement::Kind;
 
 struct ShowSubject {
   std::string_view phrase;
-  Kind kind;
+  ShowKind kind;
 };
 
 constexpr ShowSubject kShowSubjects[] = {
-    {"DATABASES", Kind::kDatabases},
-    {"SCHEMAS", Kind::kDatabases},
-    {"TABLES", Kind::kTables},
-    {"TABLE STATUS", Kind::kTableStatus},
-    {"COLUMNS", Kind::kColumns},
-    {"FIELDS", Kind::kColumns},
-    {"INDEX", Kind::kIndexes},
-    {"INDEXES", Kind::kIndexes},
-    {"KEYS", Kind::kIndexes},
-    {"CREATE DATABASE", Kind::kCreateDatabase},
-    {"CREATE SCHEMA", Kind::kCreateDatabase},
-    {"CREATE TABLE", Kind::kCreateTable},
-    {"CREATE VIEW", Kind::kCreateView},
-    {"TRIGGERS", Kind::kTriggers},
-    {"EVENTS", Kind::kEvents},
-    {"PROCEDURE STATUS", Kind::kProcedureStatus},
-    {"FUNCTION STATUS", Kind::kFunctionStatus},
-    {"CHARACTER SET", Kind::kCharacterSets},
-    {"CHARSET", Kind::kCharacterSets},
-    {"COLLATION", Kind::kCollations},
-    {"ENGINES", Kind::kEngines},
-    {"STORAGE ENGINES", Kind::kEngines},
-    {"PLUGINS", Kind::kPlugins},
-    {"VARIABLES", Kind::kVariables},
-    {"STATUS", Kind::kStatus},
-    {"PROCESSLIST", Kind::kProcessList},
-    {"WARNINGS", Kind::kWarnings},
-    {"ERRORS", Kind::kErrors},
-    {"GRANTS", Kind::kGrants},
-    {"LEAVES", Kind::kLeaves},
-    {"AGGREGATORS", Kind::kAggregators},
-    {"PARTITIONS", Kind::kPartitions},
-    {"SCHEMA JOBS", Kind::kSchemaJobs},
+    {"DATABASES", ShowKind::kDatabases},
+    {"SCHEMAS", ShowKind::kDatabases},
+    {"TABLES", ShowKind::kTables},
+    {"TABLE STATUS", ShowKind::kTableStatus},
+    {"COLUMNS", ShowKind::kColumns},
+    {"FIELDS", ShowKind::kColumns},
+    {"INDEX", ShowKind::kIndexes},
+    {"INDEXES", ShowKind::kIndexes},
+    {"KEYS", ShowKind::kIndexes},
+    {"CREATE DATABASE", ShowKind::kCreateDatabase},
+    {"CREATE SCHEMA", ShowKind::kCreateDatabase},
+    {"CREATE TABLE", ShowKind::kCreateTable},
+    {"CREATE VIEW", ShowKind::kCreateView},
+    {"TRIGGERS", ShowKind::kTriggers},
+    {"EVENTS", ShowKind::kEvents},
+    {"PROCEDURE STATUS", ShowKind::kProcedureStatus},
+    {"FUNCTION STATUS", ShowKind::kFunctionStatus},
+    {"CHARACTER SET", ShowKind::kCharacterSets},
+    {"CHARSET", ShowKind::kCharacterSets},
+    {"COLLATION", ShowKind::kCollations},
+    {"ENGINES", ShowKind::kEngines},
+    {"STORAGE ENGINES", ShowKind::kEngines},
+    {"PLUGINS", ShowKind::kPlugins},
+    {"VARIABLES", ShowKind::kVariables},
+    {"STATUS", ShowKind::kStatus},
+    {"PROCESSLIST", ShowKind::kProcessList},
+    {"WARNINGS", ShowKind::kWarnings},
+    {"ERRORS", ShowKind::kErrors},
+    {"GRANTS", ShowKind::kGrants},
+    {"LEAVES", ShowKind::kLeaves},
+    {"AGGREGATORS", ShowKind::kAggregators},
+    {"PARTITIONS", ShowKind::kPartitions},
+    {"SCHEMA JOBS", ShowKind::kSchemaJobs},
 };
 
-Kind ReadSubject(TokenStream& tokens) {
+ShowKind ReadSubject(TokenStream& tokens) {
   for (const ShowSubject& subject : kShowSubjects) {
     if (tokens.Accept(subject.phrase)) return subject.kind;
   }
   tokens.RefuseAny({"ENGINE", "COUNT", "CREATE", "EXTENDED", "BINARY", "OPEN"}, "SHOW ");
-  return Kind::kOther;
+  return ShowKind::kOther;
 }
 
 void ReadShowObject(TokenStream& tokens, ShowStatement& show) {
   switch (show.kind) {
-    case Kind::kColumns:
-    case Kind::kIndexes:
+    case ShowKind::kColumns:
+    case ShowKind::kIndexes:
       if (!tokens.Accept("IN")) tokens.Expect("FROM");
       show.table = ReadTableName(tokens);
       [[fallthrough]];
-    case Kind::kTables:
-    case Kind::kTableStatus:
-    case Kind::kTriggers:
-    case Kind::kEvents:
+    case ShowKind::kTables:
+    case ShowKind::kTableStatus:
+    case ShowKind::kTriggers:
+    case ShowKind::kEvents:
       if (tokens.AcceptAny({"FROM", "IN"})) show.table.database = tokens.ReadIdentifier();
       break;
-    case Kind::kCreateDatabase:
+    case ShowKind::kCreateDatabase:
       show.if_not_exists = tokens.Accept("IF NOT EXISTS");
       show.table.database = tokens.ReadIdentifier();
       break;
-    case Kind::kCreateTable:
-    case Kind::kCreateView:
+    case ShowKind::kCreateTable:
+    case ShowKind::kCreateView:
       show.table = ReadTableName(tokens);
       break;
-    case Kind::kGrants:
+    case ShowKind::kGrants:
       if (tokens.Accept("FOR")) show.user = ReadUserName(tokens);
       if (show.user && tokens.Accept("USING")) show.roles = ReadList(tokens, ReadUserName);
       break;
-    case Kind::kOther:
+    case ShowKind::kOther:
       show.table.name = tokens.ReadIdentifier();
       while (tokens.IsIdentifier()) show.table.name += "_" + tokens.ReadIdentifier();
       break;
@@ -114,7 +114,7 @@ ShowStatement ReadShow(TokenStream& tokens) {
 }
 
 ShowStatement ReadDescribe(TokenStream& tokens) {
-  ShowStatement show{.kind = Kind::kColumns, .table = ReadTableName(tokens)};
+  ShowStatement show{.kind = ShowKind::kColumns, .table = ReadTableName(tokens)};
   if (!tokens.IsAtEnd()) show.like = tokens.ReadName();
   return show;
 }

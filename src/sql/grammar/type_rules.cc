@@ -6,74 +6,74 @@
 namespace twinleaf::sql {
 namespace {
 
-using Kind = TypeName::Kind;
+using TypeNameKind = TypeName::Kind;
 
 struct TypeSpelling {
   std::string_view phrase;
-  Kind kind;
+  TypeNameKind kind;
 };
 
 // A phrase comes before its prefixes.
 constexpr TypeSpelling kTypeSpellings[] = {
-    {"INT", Kind::kInt},
-    {"INTEGER", Kind::kInt},
-    {"INT4", Kind::kInt},
-    {"TINYINT", Kind::kTinyInt},
-    {"INT1", Kind::kTinyInt},
-    {"SMALLINT", Kind::kSmallInt},
-    {"INT2", Kind::kSmallInt},
-    {"MEDIUMINT", Kind::kMediumInt},
-    {"INT3", Kind::kMediumInt},
-    {"MIDDLEINT", Kind::kMediumInt},
-    {"BIGINT", Kind::kBigInt},
-    {"INT8", Kind::kBigInt},
-    {"DECIMAL", Kind::kDecimal},
-    {"DEC", Kind::kDecimal},
-    {"NUMERIC", Kind::kDecimal},
-    {"FIXED", Kind::kDecimal},
-    {"FLOAT", Kind::kFloat},
-    {"FLOAT4", Kind::kFloat},
-    {"DOUBLE PRECISION", Kind::kDouble},
-    {"DOUBLE", Kind::kDouble},
-    {"REAL", Kind::kDouble},
-    {"FLOAT8", Kind::kDouble},
-    {"BIT", Kind::kBit},
-    {"VARCHAR", Kind::kVarChar},
-    {"NVARCHAR", Kind::kVarChar},
-    {"CHAR VARYING", Kind::kVarChar},
-    {"CHARACTER VARYING", Kind::kVarChar},
-    {"NATIONAL VARCHAR", Kind::kVarChar},
-    {"CHAR", Kind::kChar},
-    {"CHARACTER", Kind::kChar},
-    {"NCHAR", Kind::kChar},
-    {"NATIONAL CHAR", Kind::kChar},
-    {"TINYTEXT", Kind::kTinyText},
-    {"TEXT", Kind::kText},
-    {"MEDIUMTEXT", Kind::kMediumText},
-    {"LONGTEXT", Kind::kLongText},
-    {"BINARY", Kind::kBinary},
-    {"VARBINARY", Kind::kVarBinary},
-    {"TINYBLOB", Kind::kTinyBlob},
-    {"BLOB", Kind::kBlob},
-    {"MEDIUMBLOB", Kind::kMediumBlob},
-    {"LONGBLOB", Kind::kLongBlob},
-    {"LONG VARBINARY", Kind::kMediumBlob},
-    {"LONG VARCHAR", Kind::kMediumText},
-    {"LONG", Kind::kMediumText},
-    {"DATE", Kind::kDate},
-    {"TIME", Kind::kTime},
-    {"DATETIME", Kind::kDateTime},
-    {"TIMESTAMP", Kind::kTimestamp},
-    {"YEAR", Kind::kYear},
-    {"ENUM", Kind::kEnum},
-    {"SET", Kind::kSet},
-    {"JSON", Kind::kJson},
+    {"INT", TypeNameKind::kInt},
+    {"INTEGER", TypeNameKind::kInt},
+    {"INT4", TypeNameKind::kInt},
+    {"TINYINT", TypeNameKind::kTinyInt},
+    {"INT1", TypeNameKind::kTinyInt},
+    {"SMALLINT", TypeNameKind::kSmallInt},
+    {"INT2", TypeNameKind::kSmallInt},
+    {"MEDIUMINT", TypeNameKind::kMediumInt},
+    {"INT3", TypeNameKind::kMediumInt},
+    {"MIDDLEINT", TypeNameKind::kMediumInt},
+    {"BIGINT", TypeNameKind::kBigInt},
+    {"INT8", TypeNameKind::kBigInt},
+    {"DECIMAL", TypeNameKind::kDecimal},
+    {"DEC", TypeNameKind::kDecimal},
+    {"NUMERIC", TypeNameKind::kDecimal},
+    {"FIXED", TypeNameKind::kDecimal},
+    {"FLOAT", TypeNameKind::kFloat},
+    {"FLOAT4", TypeNameKind::kFloat},
+    {"DOUBLE PRECISION", TypeNameKind::kDouble},
+    {"DOUBLE", TypeNameKind::kDouble},
+    {"REAL", TypeNameKind::kDouble},
+    {"FLOAT8", TypeNameKind::kDouble},
+    {"BIT", TypeNameKind::kBit},
+    {"VARCHAR", TypeNameKind::kVarChar},
+    {"NVARCHAR", TypeNameKind::kVarChar},
+    {"CHAR VARYING", TypeNameKind::kVarChar},
+    {"CHARACTER VARYING", TypeNameKind::kVarChar},
+    {"NATIONAL VARCHAR", TypeNameKind::kVarChar},
+    {"CHAR", TypeNameKind::kChar},
+    {"CHARACTER", TypeNameKind::kChar},
+    {"NCHAR", TypeNameKind::kChar},
+    {"NATIONAL CHAR", TypeNameKind::kChar},
+    {"TINYTEXT", TypeNameKind::kTinyText},
+    {"TEXT", TypeNameKind::kText},
+    {"MEDIUMTEXT", TypeNameKind::kMediumText},
+    {"LONGTEXT", TypeNameKind::kLongText},
+    {"BINARY", TypeNameKind::kBinary},
+    {"VARBINARY", TypeNameKind::kVarBinary},
+    {"TINYBLOB", TypeNameKind::kTinyBlob},
+    {"BLOB", TypeNameKind::kBlob},
+    {"MEDIUMBLOB", TypeNameKind::kMediumBlob},
+    {"LONGBLOB", TypeNameKind::kLongBlob},
+    {"LONG VARBINARY", TypeNameKind::kMediumBlob},
+    {"LONG VARCHAR", TypeNameKind::kMediumText},
+    {"LONG", TypeNameKind::kMediumText},
+    {"DATE", TypeNameKind::kDate},
+    {"TIME", TypeNameKind::kTime},
+    {"DATETIME", TypeNameKind::kDateTime},
+    {"TIMESTAMP", TypeNameKind::kTimestamp},
+    {"YEAR", TypeNameKind::kYear},
+    {"ENUM", TypeNameKind::kEnum},
+    {"SET", TypeNameKind::kSet},
+    {"JSON", TypeNameKind::kJson},
 };
 
 // FLOAT(p) above this precision in bits is DOUBLE.
 constexpr uint32_t kFloatPrecision = 24;
 
-Kind ReadTypeKind(TokenStream& tokens) {
+TypeNameKind ReadTypeKind(TokenStream& tokens) {
   for (const TypeSpelling& spelling : kTypeSpellings) {
     if (tokens.Accept(spelling.phrase)) return spelling.kind;
   }
@@ -81,7 +81,7 @@ Kind ReadTypeKind(TokenStream& tokens) {
                     "MULTIPOLYGON", "GEOMETRYCOLLECTION", "VECTOR"},
                    "the type ");
   tokens.FailSyntax();
-  return Kind::kInt;
+  return TypeNameKind::kInt;
 }
 
 uint32_t ReadLength(TokenStream& tokens) {
@@ -89,23 +89,25 @@ uint32_t ReadLength(TokenStream& tokens) {
 }
 
 void ReadTypeArguments(TokenStream& tokens, TypeName& type) {
-  if (type.kind == Kind::kEnum || type.kind == Kind::kSet) {
+  if (type.kind == TypeNameKind::kEnum || type.kind == TypeNameKind::kSet) {
     type.members =
         ReadParenthesizedList(tokens, [](TokenStream& inner) { return inner.ReadString(); });
     return;
   }
-  if (type.kind == Kind::kDate || type.kind == Kind::kJson) return;
+  if (type.kind == TypeNameKind::kDate || type.kind == TypeNameKind::kJson) return;
   if (!tokens.Accept("(")) {
-    if (type.kind == Kind::kVarChar || type.kind == Kind::kVarBinary) tokens.FailSyntax();
+    if (type.kind == TypeNameKind::kVarChar || type.kind == TypeNameKind::kVarBinary)
+      tokens.FailSyntax();
     return;
   }
   type.length = ReadLength(tokens);
-  if (type.kind >= Kind::kDecimal && type.kind <= Kind::kDouble && tokens.Accept(",")) {
+  if (type.kind >= TypeNameKind::kDecimal && type.kind <= TypeNameKind::kDouble &&
+      tokens.Accept(",")) {
     type.scale = ReadLength(tokens);
   }
   tokens.Expect(")");
-  if (type.kind == Kind::kFloat && !type.scale.has_value()) {
-    if (*type.length > kFloatPrecision) type.kind = Kind::kDouble;
+  if (type.kind == TypeNameKind::kFloat && !type.scale.has_value()) {
+    if (*type.length > kFloatPrecision) type.kind = TypeNameKind::kDouble;
     type.length.reset();
   }
 }
@@ -121,10 +123,10 @@ std::string_view GetColumnTypeName(TypeName::Kind kind) {
 }
 
 TypeName ReadColumnType(TokenStream& tokens) {
-  if (tokens.AcceptAny({"BOOL", "BOOLEAN"})) return {.kind = Kind::kTinyInt, .length = 1};
+  if (tokens.AcceptAny({"BOOL", "BOOLEAN"})) return {.kind = TypeNameKind::kTinyInt, .length = 1};
   TypeName type{.kind = ReadTypeKind(tokens)};
   ReadTypeArguments(tokens, type);
-  if (type.kind <= Kind::kDouble) {
+  if (type.kind <= TypeNameKind::kDouble) {
     type.is_unsigned = tokens.Accept("UNSIGNED");
     tokens.Accept("SIGNED");
     tokens.RefuseAny({"ZEROFILL"});
@@ -140,7 +142,7 @@ TypeName ReadColumnType(TokenStream& tokens) {
 
 TypeName ReadCastType(TokenStream& tokens) {
   if (tokens.IsAny({"SIGNED", "UNSIGNED"})) {
-    TypeName type{.kind = Kind::kBigInt, .is_unsigned = tokens.Is("UNSIGNED")};
+    TypeName type{.kind = TypeNameKind::kBigInt, .is_unsigned = tokens.Is("UNSIGNED")};
     tokens.Advance();
     tokens.AcceptAny({"INTEGER", "INT"});
     return type;

@@ -9,7 +9,7 @@
 namespace twinleaf::storage {
 namespace {
 
-constexpr size_t kThreadCount = 2;
+constexpr size_t kIngestionThreadCount = 2;
 constexpr int kBuildNiceness = 10;
 // Beyond this many tables of one load and partition, small indexes share tables of this size.
 constexpr size_t kMaxSmallTableCount = 8;
@@ -94,8 +94,8 @@ class LoadIngester::Load {
 LoadIngester::LoadIngester(LsmTree* tree, io::EventLoop* loop)
     : tree_(*tree),
       loop_(loop),
-      build_threads_(kThreadCount, "load-build", kBuildNiceness),
-      ingestion_threads_(kThreadCount, "load-ingestion") {}
+      build_threads_(kIngestionThreadCount, "load-build", kBuildNiceness),
+      ingestion_threads_(kIngestionThreadCount, "load-ingestion") {}
 
 LoadIngester::~LoadIngester() {
   for (const auto& [key, load] : loads_) load->Cancel();

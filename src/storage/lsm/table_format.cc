@@ -1,5 +1,6 @@
 #include "storage/lsm/table_format.h"
 
+#include <absl/base/optimization.h>
 #include <lz4.h>
 #include <xxhash.h>
 
@@ -10,7 +11,6 @@ namespace twinleaf::storage {
 namespace {
 
 constexpr size_t kMaxCompressionRatio = 255;
-constexpr size_t kCacheLineSize = 64;
 constexpr size_t kMaxPrefetchedIndexSize = 2048;
 
 BlockTrailer ReadTrailer(std::string_view block) {
@@ -96,7 +96,7 @@ bool BlockIndex::IsValid(uint32_t data_size, std::string_view first_key,
 size_t BlockIndex::Search(std::string_view key, bool is_inclusive) const {
   if (block_count() == 1) return 0;
   for (size_t offset = 0; offset < std::min(bytes_.size(), kMaxPrefetchedIndexSize);
-       offset += kCacheLineSize) {
+       offset += ABSL_CACHELINE_SIZE) {
     __builtin_prefetch(bytes_.data() + offset);
   }
   key.remove_prefix(LoadWord(1));

@@ -16,9 +16,9 @@
 namespace twinleaf::storage {
 namespace {
 
-constexpr size_t kThreadCount = 2;
-constexpr int kBuildNiceness = 10;
-constexpr uint64_t kMaxFileSize = uint64_t{64} << 20;
+constexpr size_t kSstThreadCount = 2;
+constexpr int kSstThreadNiceness = 10;
+constexpr uint64_t kMaxSstFileSize = uint64_t{64} << 20;
 // Beyond this many files of one load and partition, small indexes share files of this size.
 constexpr size_t kMaxSmallFileCount = 8;
 constexpr uint64_t kMinSharedFileSize = uint64_t{4} << 20;
@@ -54,7 +54,7 @@ class LoadPartitionerFactory final : public rocksdb::SstPartitionerFactory {
   }
 };
 
-Status MakeCancellationError() { return MakeError(errors::kRetryable, "the load was cancelled"); }
+Status MakeCancelledLoadError() { return MakeError(errors::kRetryable, "the load was cancelled"); }
 
 }  // namespace
 
@@ -123,7 +123,7 @@ class RocksDbIngester::Load {
     const uint64_t min_size = paths_.size() > kMaxSmallFileCount ? kMinSharedFileSize : 0;
     bool has_entry = true;
     do {
-      if (is_cancelled_) return MakeCancellationError();
+      if (is_cancelled_) return MakeCancelledLoadError();
       key.resize(kPartitionPrefixSize);
       key.append(entries.key());
       if (const rocksdb::Status status = writer->Put(key, entries.value()); !status.ok()) {
@@ -131,8 +131,9 @@ class RocksDbIngester::Load {
       }
       ++entry_count_;
       has_entry = entries.Next();
-    } while (has_entry && writer->FileSize() <
-                              (entries.key().starts_with(index_prefix) ? kMaxFileSize : min_size));
+    } while (has_entry &&
+             writer->FileSize() <
+                 (entries.key().starts_with(index_prefix) ? kMaxSstFileSize : min_size));
     TL_RETURN_IF_ERROR(ConvertStatus(writer->Finish()));
     return has_entry;
   }
@@ -146,7 +147,7 @@ class RocksDbIngester::Load {
     for (;; options.allow_blocking_flush = true) {
       {
         const std::lock_guard lock(ingestion_mutex_);
-        if (is_cancelled_) return MakeCancellationError();
+        if (is_cancelled_) return MakeCancelledLoadError();
         const rocksdb::Status status = paths_.empty()
                                            ? rocksdb::Status::OK()
                                            : owner_.database_->IngestExternalFile(paths_, options);
@@ -183,8 +184,8 @@ RocksDbIngester::RocksDbIngester(rocksdb::DB* database, std::string path_prefix,
     : database_(database),
       path_prefix_(std::move(path_prefix)),
       loop_(loop),
-      build_threads_(kThreadCount),
-      ingestion_threads_(kThreadCount) {}
+      build_threads_(kSstThreadCount),
+      ingestion_threads_(kSstThreadCount) {}
 
 RocksDbIngester::~RocksDbIngester() {
   for (const auto& [key, load] : loads_) load->Cancel();
@@ -206,7 +207,7 @@ void RocksDbIngester::AdvanceLoad(PartitionId partition, access::LoadId load_id,
       .Submit([this, is_build, load, stage, needs_marker, snapshot = std::move(snapshot),
                sequence = database_->GetLatestSequenceNumber(),
                callback = std::move(callback)]() mutable {
-        if (is_build) setpriority(PRIO_PROCESS, gettid(), kBuildNiceness);
+        if (is_build) setpriority(PRIO_PROCESS, gettid(), kSstThreadNiceness);
         StatusOr<uint64_t> result = load->Advance(stage, needs_marker, *snapshot, sequence);
         loop_->Post([result = std::move(result), callback = std::move(callback)]() mutable {
           callback(result);

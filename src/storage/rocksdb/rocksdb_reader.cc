@@ -10,9 +10,9 @@
 namespace twinleaf::storage {
 namespace {
 
-constexpr uint64_t kMaxSpeculativeSkipCount = 256;
+constexpr uint64_t kMaxSpeculativeTombstoneCount = 256;
 // About a millisecond. A cache-only read runs on the shard's loop.
-constexpr uint64_t kMaxCacheOnlySkipCount = 4096;
+constexpr uint64_t kMaxCacheOnlyTombstoneCount = 4096;
 
 // The blocking read that follows a miss reports a real error.
 Status ConvertReadStatus(const rocksdb::Status& status, ReadMode mode) {
@@ -115,8 +115,9 @@ StatusOr<bool> RocksDbReader::Get(std::string_view key, ReadMode mode, std::stri
 std::unique_ptr<Cursor> RocksDbReader::CreateCursor(const KeyRange& range, ScanDirection direction,
                                                     ReadMode mode, bool is_speculative) const {
   rocksdb::ReadOptions options = MakeReadOptions(mode);
-  if (mode == ReadMode::kCacheOnly) options.max_skippable_internal_keys = kMaxCacheOnlySkipCount;
-  if (is_speculative) options.max_skippable_internal_keys = kMaxSpeculativeSkipCount;
+  if (mode == ReadMode::kCacheOnly)
+    options.max_skippable_internal_keys = kMaxCacheOnlyTombstoneCount;
+  if (is_speculative) options.max_skippable_internal_keys = kMaxSpeculativeTombstoneCount;
   return std::make_unique<RocksDbCursor>(*database_, options, range.begin, range.end, direction,
                                          mode);
 }

@@ -30,7 +30,7 @@ struct NonBlockingState {
 };
 
 // What a read costs beside its bytes.
-constexpr int64_t kReadOverheadSize = 2 << 10;
+constexpr int64_t kBlockReadOverheadSize = 2 << 10;
 
 thread_local NonBlockingState* non_blocking_state = nullptr;
 thread_local bool is_reading_from_disk = false;
@@ -62,7 +62,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                 rocksdb::IODebugContext* /*context*/) const override {
     *result = {buffer, 0};
     if (NonBlockingState* const state = non_blocking_state) {
-      state->remaining_size -= kReadOverheadSize + static_cast<int64_t>(size);
+      state->remaining_size -= kBlockReadOverheadSize + static_cast<int64_t>(size);
       if (state->remaining_size < 0 || descriptor_ == nullptr) return IOStatus::IOError();
     }
     if (is_reading_from_disk) return ReadDirectly(offset, {buffer, size}, result);

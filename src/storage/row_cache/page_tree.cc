@@ -1,6 +1,7 @@
 #include "storage/row_cache/page_tree.h"
 
 #include <absl/base/dynamic_annotations.h>
+#include <absl/base/optimization.h>
 
 #include <algorithm>
 #include <cstring>
@@ -14,20 +15,19 @@ using FrameId = uint32_t;
 
 constexpr size_t kFrameSize = 4096;
 constexpr size_t kMinFrameCount = 64;
-constexpr size_t kCacheLineSize = 64;
 // The header, the fence keys and the slots of a typical page.
-constexpr size_t kSearchedSize = 8 * kCacheLineSize;
+constexpr size_t kSearchedSize = 8 * ABSL_CACHELINE_SIZE;
 // A batch of this many rows belongs to a scan that will probably need the next page too.
 constexpr size_t kMinLongBatchRowCount = 64;
 // Bounds the duration of an eviction when all pages are in use.
-constexpr size_t kMaxClockStepCount = 64;
+constexpr size_t kMaxEvictionStepCount = 64;
 // Leaves room, so that the next insertion does not split the page again.
 constexpr size_t kMaxMergedSize = Page::kCapacity * 15 / 16;
 constexpr int kMaxReadAttemptCount = 3;
 constexpr uint8_t kFreeLevel = UINT8_MAX;
 
 void Prefetch(const void* address, size_t size) {
-  for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
+  for (size_t offset = 0; offset < size; offset += ABSL_CACHELINE_SIZE) {
     __builtin_prefetch(static_cast<const char*>(address) + offset);
   }
 }
@@ -438,7 +438,7 @@ bool PageTree::ReserveFrames() {
     clock_hand_ = (clock_hand_ + 1) % touched_frame_count_;
     Frame& frame = frames_[clock_hand_];
     if (frame.page.level() != 0) continue;
-    const bool is_forced = step_count++ % kMaxClockStepCount == 0;
+    const bool is_forced = step_count++ % kMaxEvictionStepCount == 0;
     if (frame.is_referenced.exchange(false, std::memory_order_relaxed) && !is_forced) continue;
     {
       const WriteGuard guard(frame);

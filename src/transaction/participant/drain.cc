@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollPeriod = 2ms;
+constexpr Duration kDrainPollPeriod = 2ms;
 constexpr Duration kDrainTimeout = 2000ms;
 constexpr Duration kSealTimeout = 200ms;
 // A drain may hold back new transactions for kMaxAwaitedAge once in this period. A leaf that has
@@ -87,7 +87,7 @@ class Drain {
   // Returns true once `condition` holds or the drain is cancelled, and false after `timeout`.
   bool PollUntil(Duration timeout, absl::FunctionRef<bool()> condition) const {
     for (const MonotonicTime start_time = GetTime(shard_); !IsCancelled() && !condition();
-         io::SleepFiber(kPollPeriod)) {
+         io::SleepFiber(kDrainPollPeriod)) {
       if (GetTime(shard_) - start_time >= timeout) return false;
     }
     return true;
@@ -170,7 +170,7 @@ void WaitForReaders(const ShardState& shard) {
   while (!std::ranges::all_of(shard.peers, is_idle) &&
          (GetTime(shard) < start_time + kDrainTimeout ||
           (shard.partitions.empty() && GetTime(shard) < deadline && !IsPartnerStopping(shard)))) {
-    io::SleepFiber(kPollPeriod);
+    io::SleepFiber(kDrainPollPeriod);
   }
 }
 

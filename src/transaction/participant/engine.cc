@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 
 // The silence of a coordinator that holds locks or snapshots, after which it is pinged, and after
 // which it loses them.
-constexpr int kPingTickCount = CountTicks(400ms);
+constexpr int kLeafPingTickCount = CountTicks(400ms);
 constexpr int kPeerTimeoutTickCount = CountTicks(1500ms);
 // Far below EngineOptions::outcome_retention.
 constexpr Duration kSpaceCheckPeriod = 1s;
@@ -496,7 +496,7 @@ bool Engine::TickPeer(Peer& peer) {
     peer.progress_tick_count = 0;
     for (const auto& [request_id, operation] : peer.operations) operation->ReportProgress();
   }
-  if (++peer.silent_tick_count == kPingTickCount) {
+  if (++peer.silent_tick_count == kLeafPingTickCount) {
     peer.channel.Send(Ping{false, shard_.control->GetMap()->version()});
   } else if (peer.silent_tick_count >= kPeerTimeoutTickCount) {
     shard_.transport->CloseLink(peer.channel.endpoint());

@@ -23,7 +23,7 @@ namespace {
 using access::IncrementResult;
 using access::KeyClass;
 
-constexpr uint32_t kStepsPerTimeSlice = 512;
+constexpr uint32_t kWriteStepsPerTimeSlice = 512;
 constexpr size_t kBytesPerStep = 1024;
 // Larger arguments and rows are copied at most once in a turn.
 constexpr size_t kMaxUnyieldingCopySize = size_t{2} << 20;
@@ -261,7 +261,7 @@ Status WriteContext::RunProgram(const CachedProgramPointer& cached_program) {
     // Yields before the arguments are decoded, and at the first step after that.
     WaitForTimeSlice();
     TL_RETURN_IF_ERROR(branch_->interruption);
-    step_count_ = kStepsPerTimeSlice;
+    step_count_ = kWriteStepsPerTimeSlice;
   }
   TL_RETURN_IF_ERROR(WaitForCommitDependency());
   TL_RETURN_IF_ERROR(SpillIfNeeded(0));
@@ -381,7 +381,7 @@ void WriteContext::WaitForTimeSlice() {
 }
 
 Status WriteContext::CountStep() {
-  if (++step_count_ >= kStepsPerTimeSlice) [[unlikely]] {
+  if (++step_count_ >= kWriteStepsPerTimeSlice) [[unlikely]] {
     step_count_ = 0;
     WaitForTimeSlice();
   }
@@ -629,7 +629,7 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
                      partition_.id());
   }
   TL_RETURN_IF_ERROR(SpillIfNeeded(size));
-  if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTimeSlice;
+  if (size > kMaxUnyieldingCopySize) step_count_ = kWriteStepsPerTimeSlice;
   if (key_class == KeyClass::kAuxiliary) [[unlikely]] {
     RaiseSizeLimit(size);
     branch_->extra_key_limit = std::min(

@@ -13,10 +13,11 @@ using namespace std::chrono_literals;
 using simulation::SimulatedNode;
 
 // Covers the pause of the expiration after a load, and the next pass.
-constexpr Duration kResumptionTime = 40s;
-constexpr std::string_view kCreateCarts =
+constexpr Duration kExpirationResumptionTime = 40s;
+constexpr std::string_view kCreateExpiringCarts =
     "CREATE TABLE carts (id INT PRIMARY KEY, time DATETIME) TTL = time + INTERVAL 1 DAY";
-constexpr std::string_view kCreateOrders = "CREATE TABLE orders (cart INT REFERENCES carts (id))";
+constexpr std::string_view kCreateCartOrders =
+    "CREATE TABLE orders (cart INT REFERENCES carts (id))";
 
 class BackgroundWriterTest : public ClusterFixture {
  protected:
@@ -64,7 +65,7 @@ class BackgroundWriterTest : public ClusterFixture {
 };
 
 TEST_F(BackgroundWriterTest, NoRowExpiresUnderReadOnly) {
-  Execute(kCreateCarts);
+  Execute(kCreateExpiringCarts);
   Execute(MakeCartInsertion(3s));
   Execute("SET GLOBAL read_only = ON");
   EXPECT_EQ(CountCartsAfter(15s), "32");
@@ -73,7 +74,7 @@ TEST_F(BackgroundWriterTest, NoRowExpiresUnderReadOnly) {
 }
 
 TEST_F(BackgroundWriterTest, NoRowExpiresUnderALockThatALeafHasMissed) {
-  Execute(kCreateCarts);
+  Execute(kCreateExpiringCarts);
   Execute(MakeCartInsertion(5s));
   SetSeparated(cluster_->GetAggregator(2), cluster_->GetLeaf(0), true);
   Execute("LOCK TABLES carts READ");
@@ -97,38 +98,38 @@ TEST_F(BackgroundWriterTest, AViewMergeEndsNoLock) {
 
 TEST_F(BackgroundWriterTest, ADumpKeepsParentsUntilItsChildrenAreLoaded) {
   Execute("SET foreign_key_checks = 0");
-  Execute(kCreateCarts);
+  Execute(kCreateExpiringCarts);
   Execute(MakeCartInsertion());
   cluster_->GetMaster().Kill();
-  cluster_->RunFor(kResumptionTime);
-  Execute(kCreateOrders);
+  cluster_->RunFor(kExpirationResumptionTime);
+  Execute(kCreateCartOrders);
   Execute("INSERT INTO orders VALUES (1), (2), (3)");
   Execute("SET foreign_key_checks = 1");
-  cluster_->RunFor(kResumptionTime);
+  cluster_->RunFor(kExpirationResumptionTime);
   EXPECT_EQ(Query("SELECT COUNT(*) FROM carts"), "3");
 }
 
 TEST_F(BackgroundWriterTest, ALoadOnSeveralConnectionsKeepsParents) {
-  Execute(kCreateCarts);
-  Execute(kCreateOrders);
+  Execute(kCreateExpiringCarts);
+  Execute(kCreateCartOrders);
   Execute("CREATE TABLE notes (id INT)");
   LoadFile(1, {MakeCartInsertion()});
   cluster_->RunFor(20s);
   LoadFile(2, {"INSERT INTO notes VALUES (1)"});
   cluster_->RunFor(20s);
   LoadFile(0, {"INSERT INTO orders VALUES (1), (2), (3)"});
-  EXPECT_EQ(CountCartsAfter(kResumptionTime), "3");
+  EXPECT_EQ(CountCartsAfter(kExpirationResumptionTime), "3");
 }
 
 TEST_F(BackgroundWriterTest, ATableWithoutChildrenExpiresDespiteUncheckedInsertions) {
-  Execute(kCreateCarts);
+  Execute(kCreateExpiringCarts);
   Execute("SET foreign_key_checks = 0");
   Execute(MakeCartInsertion());
   EXPECT_EQ(CountCartsAfter(8s), "0");
 }
 
 TEST_F(BackgroundWriterTest, AStaleDiskWithoutTheBatchesOfAJobThreadDoesNotServe) {
-  Execute(kCreateCarts);
+  Execute(kCreateExpiringCarts);
   Execute(MakeCartInsertion(3s));
   SimulatedNode& leaf = cluster_->GetPrimary(0);
   cluster_->RunFor(2s);
@@ -201,7 +202,7 @@ TEST_F(BackgroundWriterTest, AJobEndsWhileLeavesOfDifferentPairsAreSeparated) {
 }
 
 TEST_F(BackgroundWriterTest, ARowWhoseActionFailsDoesNotStopTheExpiration) {
-  Execute(kCreateCarts);
+  Execute(kCreateExpiringCarts);
   Execute(
       "CREATE TABLE orders (cart INT REFERENCES carts (id) ON DELETE SET NULL, UNIQUE KEY "
       "((IFNULL(cart, 0))))");

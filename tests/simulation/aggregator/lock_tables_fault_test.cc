@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 using simulation::SimulatedNode;
 using transaction::Safeguards;
 
-constexpr int kRowCount = 16;
+constexpr int kLockedRowCount = 16;
 constexpr std::string_view kSum = "SELECT SUM(n) FROM t";
 constexpr std::string_view kUpdateFirstRow = "UPDATE t SET n = 1 WHERE id = 0";
 
@@ -35,7 +35,8 @@ class LockTablesFaultTest : public ClusterFixture {
     StartSqlCluster(options);
     Execute("SET GLOBAL lock_wait_timeout = 3");
     Execute("CREATE TABLE t (id INT PRIMARY KEY, n INT)");
-    for (int id = 0; id < kRowCount; ++id) Execute(fmt::format("INSERT INTO t VALUES ({}, 0)", id));
+    for (int id = 0; id < kLockedRowCount; ++id)
+      Execute(fmt::format("INSERT INTO t VALUES ({}, 0)", id));
     writer_ = Connect(3);
   }
 
@@ -531,7 +532,7 @@ class LockWorkload {
     is_stopped_ = true;
     EXPECT_TRUE(cluster_.WaitUntil([this] { return clients_.size() == 0; }));
     EXPECT_GT(completed_lock_count_, 0);
-    for (int id = 0; id < kRowCount; ++id) {
+    for (int id = 0; id < kLockedRowCount; ++id) {
       const int value = std::stoi(client.Query(fmt::format("SELECT n FROM t WHERE id = {}", id)));
       if (value >= acknowledged_counts_[id]) continue;
       violations_.push_back(
@@ -574,7 +575,7 @@ class LockWorkload {
   }
 
   bool IncrementUnderLock(TestClient& client) {
-    const uint64_t id = DrawNumber(kRowCount);
+    const uint64_t id = DrawNumber(kLockedRowCount);
     if (!Succeeds(client, "LOCK TABLES t WRITE") ||
         !Succeeds(client, fmt::format("SELECT n INTO @n FROM t WHERE id = {}", id))) {
       return false;
@@ -586,7 +587,7 @@ class LockWorkload {
   }
 
   bool Increment(TestClient& client) {
-    const uint64_t id = DrawNumber(kRowCount);
+    const uint64_t id = DrawNumber(kLockedRowCount);
     const bool is_explicit = DrawNumber(2) == 0;
     if ((is_explicit && !Succeeds(client, "BEGIN")) ||
         !Succeeds(client, fmt::format("UPDATE t SET n = n + 1 WHERE id = {}", id))) {
@@ -601,7 +602,7 @@ class LockWorkload {
   simulation::SimulatedCluster& cluster_;
   bool is_stopped_ = false;
   int completed_lock_count_ = 0;
-  std::array<int, kRowCount> acknowledged_counts_ = {};
+  std::array<int, kLockedRowCount> acknowledged_counts_ = {};
   std::vector<std::string> violations_;
   io::FiberGroup clients_{cluster_.client_environment().loop};
 };

@@ -12,7 +12,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
-const Grammar kGrammar = {
+const Grammar kViewGrammar = {
     {"digit", "0|1|2|3|4|5|6|7|8|9"},
     {"id", "{digit}{digit}"},
     {"g", "0|1|2|3|NULL"},
@@ -60,7 +60,7 @@ TEST_F(MaterializedViewRandomTest, QueriesAgreeWithTheTable) {
   constexpr int kQueryCount = 300;
   std::mt19937 random(GTEST_FLAG_GET(random_seed));
   const auto execute = [&](std::string_view text) {
-    const std::string statement = GenerateText(kGrammar, text, random);
+    const std::string statement = GenerateText(kViewGrammar, text, random);
     ASSERT_THAT(Query(statement), ::testing::StartsWith("OK")) << statement;
   };
   const auto query_sorted_rows = [&](const std::string& query) {
@@ -76,8 +76,8 @@ TEST_F(MaterializedViewRandomTest, QueriesAgreeWithTheTable) {
   execute("CREATE REFERENCE TABLE r (id INT, n INT)");
   execute("INSERT r VALUES (0, 1), (1, 1), (1, 2), (3, NULL)");
   for (int i = 0; i < 100; ++i) execute("{insert}");
-  const std::string measures = absl::StrReplaceAll(kGrammar.at("measure"), {{"|", ","}});
-  const std::vector<std::string> views = absl::StrSplit(kGrammar.at("view"), '|');
+  const std::string measures = absl::StrReplaceAll(kViewGrammar.at("measure"), {{"|", ","}});
+  const std::vector<std::string> views = absl::StrSplit(kViewGrammar.at("view"), '|');
   for (int index = 0; const std::string& clauses : views) {
     execute(fmt::format("CREATE MATERIALIZED VIEW v{} AS SELECT {} FROM t {}", index++, measures,
                         clauses));
@@ -86,7 +86,7 @@ TEST_F(MaterializedViewRandomTest, QueriesAgreeWithTheTable) {
   for (int i = 0; i < kQueryCount; ++i) {
     execute("{write}");
     if (i % 60 == 0) simulator_.RunFor(std::chrono::seconds(5));  // Merges the logs.
-    const std::string query = GenerateText(kGrammar, "{query}", random);
+    const std::string query = GenerateText(kViewGrammar, "{query}", random);
     ASSERT_EQ(query_sorted_rows(query),
               query_sorted_rows(absl::StrReplaceAll(query, {{"FROM t", "FROM t USE INDEX ()"}})))
         << query;

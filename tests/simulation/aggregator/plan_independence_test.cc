@@ -15,7 +15,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
-const Grammar kGrammar = {
+const Grammar kPlanGrammar = {
     {"row", "{n}, {u}, {members}, {e}, {s}, {price}, {price}, {dt}, {ts}, {iso}"},
     {"n", "0|1|2|-3|63|64|100|NULL"},
     {"u", "0|7|9223372036854775807|9223372036854775808|18446744073709551615|NULL"},
@@ -67,7 +67,7 @@ TEST_F(PlanIndependenceTest, IndexesAndViewsChangeNoResult) {
   constexpr int kQueryCount = 1000;
   std::mt19937 random(GTEST_FLAG_GET(random_seed));
   const auto execute = [&](const std::string& text) {
-    const std::string statement = GenerateText(kGrammar, text, random);
+    const std::string statement = GenerateText(kPlanGrammar, text, random);
     ASSERT_THAT(Query(statement), ::testing::StartsWith("OK")) << statement;
   };
   const auto query_sorted_rows = [&](const std::string& query, const char* table) {
@@ -105,9 +105,9 @@ TEST_F(PlanIndependenceTest, IndexesAndViewsChangeNoResult) {
         id));
   }
   for (int i = 0; i < kQueryCount; ++i) {
-    const std::string settings = GenerateText(kGrammar, "{settings}", random);
+    const std::string settings = GenerateText(kPlanGrammar, "{settings}", random);
     execute(settings);
-    const std::string query = GenerateText(kGrammar, "{query}", random);
+    const std::string query = GenerateText(kPlanGrammar, "{query}", random);
     const std::vector<std::string> expected = query_sorted_rows(query, "plain");
     if (!client_->rows().has_value()) continue;  // For example, a date literal is invalid.
     EXPECT_EQ(query_sorted_rows(query, "optimized"), expected) << settings << "; " << query;

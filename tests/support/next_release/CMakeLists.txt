@@ -12,5 +12,10 @@ set_source_files_properties(${source_directory}/consensus/state_file.cc PROPERTI
   "WriteCheckedFile=WriteNextControlFile;ReadCheckedFile=ReadNextControlFile")
 set_source_files_properties(${source_directory}/rpc/stream_transport.cc PROPERTIES COMPILE_DEFINITIONS
   "AppendFrame=AppendNextFrame;ParseFrame=ParseNextFrame")
+# The linker can omit a library's definitions only if they have an object file of their own.
+set_source_files_properties(${source_directory}/consensus/state_file.cc
+  TARGET_DIRECTORY twinleaf_consensus PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(${source_directory}/rpc/stream_transport.cc
+  TARGET_DIRECTORY twinleaf_rpc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 get_target_property(libraries twinleaf LINK_LIBRARIES)
 target_link_libraries(twinleaf-next PRIVATE ${libraries})

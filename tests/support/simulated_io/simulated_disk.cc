@@ -15,7 +15,7 @@ constexpr Duration kMaxSyncLatency = std::chrono::microseconds(1500);
 
 using io::kBlockSize;
 
-constexpr Duration kStallPollPeriod = std::chrono::milliseconds(10);
+constexpr Duration kDiskStallPollPeriod = std::chrono::milliseconds(10);
 
 std::string ReadBlock(const SimulatedDisk::Contents& contents, uint64_t index) {
   const auto block = contents.blocks.find(index);
@@ -142,7 +142,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
   static void FinishUnlessStalled(SimulatedDisk* disk, io::EventLoop* loop, Duration delay,
                                   Task finish) {
     loop->StartTimer(delay, [disk, loop, finish = std::move(finish)]() mutable {
-      disk->is_stalled_ ? FinishUnlessStalled(disk, loop, kStallPollPeriod, std::move(finish))
+      disk->is_stalled_ ? FinishUnlessStalled(disk, loop, kDiskStallPollPeriod, std::move(finish))
                         : finish();
     });
   }

@@ -7,7 +7,7 @@
 namespace twinleaf::sql_workloads {
 namespace {
 
-constexpr int kValueCount = 8;
+constexpr int kIndexedValueCount = 8;
 
 class IndexApplication final : public Application {
  public:
@@ -74,20 +74,20 @@ class IndexApplication final : public Application {
       const bool is_upsert = statement == "INSERT" && DrawNumber(2) == 0;
       statement += " INTO items (id, tenant, code, category, vendor, amount) VALUES ";
       statement += DrawStatement(
-          kValueCount, {"(?, ?, ?, ?, ?, ?)", "(?, ?, ?, ?, ?, ?), (?, ?, NULL, ?, ?, ?)"});
+          kIndexedValueCount, {"(?, ?, ?, ?, ?, ?)", "(?, ?, ?, ?, ?, ?), (?, ?, NULL, ?, ?, ?)"});
       if (is_upsert) statement += " ON DUPLICATE KEY UPDATE " + DrawAssignment();
     } else {
       statement = DrawNumber(5) == 0 ? "DELETE FROM items" : "UPDATE items SET " + DrawAssignment();
-      statement +=
-          " WHERE " + DrawStatement(kValueCount, {"id = ?", "id = ?", "id IN (?, ?)", "tenant = ?",
-                                                  "code = ?", "category = ?", "vendor = ?",
-                                                  "category > ? ORDER BY id LIMIT 2"});
+      statement += " WHERE " + DrawStatement(kIndexedValueCount,
+                                             {"id = ?", "id = ?", "id IN (?, ?)", "tenant = ?",
+                                              "code = ?", "category = ?", "vendor = ?",
+                                              "category > ? ORDER BY id LIMIT 2"});
     }
     return IgnoreErrors(session.Execute("{}", statement), {errors::kDuplicateEntry.number});
   }
 
   std::string DrawAssignment() {
-    return DrawStatement(kValueCount,
+    return DrawStatement(kIndexedValueCount,
                          {"id = ?", "tenant = ?", "code = ?", "category = ?", "vendor = ?",
                           "category = ?, vendor = ?", "amount = amount + 1"});
   }
@@ -96,7 +96,8 @@ class IndexApplication final : public Application {
   Status CompareIndex(SqlSession& session) {
     const std::string index = DrawText({"code", "category", "vendor"});
     const std::string columns = DrawText({"id, ", "id, amount, "}) + index;
-    const std::string condition = index + DrawStatement(kValueCount, {" >= 0", " IN (?, ?, ?, ?)"});
+    const std::string condition =
+        index + DrawStatement(kIndexedValueCount, {" >= 0", " IN (?, ?, ?, ?)"});
     return session.ExpectNoRows(
         fmt::format("surplus of ({}) in the index", columns),
         fmt::format("SELECT {0}, SUM(weight) FROM (SELECT {0}, 1 AS weight FROM items FORCE INDEX "

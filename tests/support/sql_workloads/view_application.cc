@@ -9,7 +9,7 @@
 namespace twinleaf::sql_workloads {
 namespace {
 
-constexpr int kRowCount = 12;
+constexpr int kViewRowCount = 12;
 constexpr std::string_view kLowStockView =
     "CREATE MATERIALIZED VIEW IF NOT EXISTS low_stock AS SELECT stock DIV 4, MAX(name), COUNT(*) "
     "FROM items WHERE "
@@ -76,17 +76,18 @@ class ViewApplication final : public Application {
             ? DrawStatement(
                   4, {"UPDATE items SET stock = stock + ? WHERE id = ?",
                       "UPDATE items SET stock = stock - ?, price = price + 0.25 WHERE id = ?"})
-            : DrawStatement(kRowCount, {"INSERT INTO items (id, category, stock, price, name) "
-                                        "VALUES (?, ? % 4, ?, ?, ?)",
-                                        "REPLACE INTO items (id, category, stock, price) VALUES "
-                                        "(?, ? % 4, ?, 1), (?, 1, ?, 2)",
-                                        "INSERT INTO items (id, category, stock) VALUES (?, 2, ?) "
-                                        "ON DUPLICATE KEY UPDATE name = ?",
-                                        "UPDATE items SET stock = ? WHERE id = ?",
-                                        "UPDATE items SET category = ? % 4 WHERE id = ?",
-                                        "UPDATE items SET name = ? WHERE id = ?",
-                                        "UPDATE items SET id = ? WHERE id = ?",
-                                        "DELETE FROM items WHERE id = ?"});
+            : DrawStatement(
+                  kViewRowCount,
+                  {"INSERT INTO items (id, category, stock, price, name) "
+                   "VALUES (?, ? % 4, ?, ?, ?)",
+                   "REPLACE INTO items (id, category, stock, price) VALUES "
+                   "(?, ? % 4, ?, 1), (?, 1, ?, 2)",
+                   "INSERT INTO items (id, category, stock) VALUES (?, 2, ?) "
+                   "ON DUPLICATE KEY UPDATE name = ?",
+                   "UPDATE items SET stock = ? WHERE id = ?",
+                   "UPDATE items SET category = ? % 4 WHERE id = ?",
+                   "UPDATE items SET name = ? WHERE id = ?", "UPDATE items SET id = ? WHERE id = ?",
+                   "DELETE FROM items WHERE id = ?"});
     return IgnoreErrors(session.Execute("{}", statement), {errors::kDuplicateEntry.number});
   }
 

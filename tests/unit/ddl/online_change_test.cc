@@ -21,8 +21,8 @@ using testing::ElementsAre;
 
 constexpr uint32_t kPartitionCount = 3;
 constexpr int kKeyCount = 12;
-constexpr int kSeedCount = 30;
-constexpr int kWritesPerAction = 20;
+constexpr int kOnlineSeedCount = 30;
+constexpr int kOnlineWritesPerAction = 20;
 
 Status CheckStoredEntries(SteppedDatabase& database) {
   return database.data().RunOnFiber([&] {
@@ -39,9 +39,9 @@ struct Change {
   bool has_auto_global_indexes = true;
 };
 
-class Scenario {
+class OnlineChangeScenario {
  public:
-  Scenario(const Change& change, uint64_t seed) : change_(change), random_(seed) {
+  OnlineChangeScenario(const Change& change, uint64_t seed) : change_(change), random_(seed) {
     if (change.has_auto_global_indexes) database_.EnableAutoGlobalIndexes();
     Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
     Execute(
@@ -61,7 +61,7 @@ class Scenario {
     EXPECT_TRUE(status.ok()) << status;
     while (const Job* job = database_.FindRunningJob()) {
       if (versions_.back() != database_.catalog()) versions_.push_back(database_.catalog());
-      for (int i = 0; i < kWritesPerAction; ++i) WriteRandomly();
+      for (int i = 0; i < kOnlineWritesPerAction; ++i) WriteRandomly();
       if (cancels && IsReversible(*job) && Draw(5) == 0) {
         database_.RollBackJob(MakeError(errors::kInterrupted, "cancelled"));
       } else {
@@ -69,7 +69,7 @@ class Scenario {
       }
     }
     versions_.push_back(database_.catalog());
-    for (int i = 0; i < kWritesPerAction; ++i) WriteRandomly();
+    for (int i = 0; i < kOnlineWritesPerAction; ++i) WriteRandomly();
     Verify();
     return database_.GetJobOutcome().ok();
   }
@@ -155,9 +155,9 @@ class OnlineChangeTest : public testing::TestWithParam<Change> {};
 
 TEST_P(OnlineChangeTest, KeepsRowsAndIndexesConsistent) {
   int success_count = 0;
-  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+  for (int seed = 0; seed < kOnlineSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("{}, seed {}", GetParam().statement, seed));
-    success_count += Scenario(GetParam(), seed).Run(/*cancels=*/seed % 3 == 0) ? 1 : 0;
+    success_count += OnlineChangeScenario(GetParam(), seed).Run(/*cancels=*/seed % 3 == 0) ? 1 : 0;
   }
   EXPECT_GT(success_count, 0);
 }

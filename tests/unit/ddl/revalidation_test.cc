@@ -15,7 +15,7 @@ namespace {
 
 using test_support::SteppedDatabase;
 
-struct Scenario {
+struct RevalidationScenario {
   const char* name;
   std::vector<const char*> setup;  // Leaves rows that `change` accepts.
   const char* change;
@@ -27,7 +27,7 @@ struct Scenario {
 constexpr const char* kOrphanQuery = "SELECT * FROM c WHERE k NOT IN (SELECT k FROM p)";
 constexpr const char* kTreeOrphanQuery = "SELECT * FROM t WHERE up NOT IN (SELECT k FROM t)";
 
-std::vector<Scenario> ListScenarios() {
+std::vector<RevalidationScenario> ListScenarios() {
   const std::vector<const char*> text_keys = {
       "CREATE TABLE p (k VARCHAR(4) PRIMARY KEY)",
       "CREATE TABLE c (k VARCHAR(4), FOREIGN KEY (k) REFERENCES p (k) ON UPDATE CASCADE)",
@@ -80,7 +80,7 @@ std::vector<Scenario> ListScenarios() {
   };
 }
 
-class RevalidationTest : public testing::TestWithParam<Scenario> {
+class RevalidationTest : public testing::TestWithParam<RevalidationScenario> {
  protected:
   static void RunSetup(SteppedDatabase& database) {
     for (const char* text : GetParam().setup) ASSERT_EQ(database.Run(text).status(), OkStatus());

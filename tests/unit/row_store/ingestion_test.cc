@@ -16,7 +16,7 @@ namespace {
 
 using access::LoadStage;
 
-constexpr PartitionId kPartition = 3;
+constexpr PartitionId kLoadedPartition = 3;
 constexpr access::LoadId kLoadId = 7;
 
 std::string MakeBatch(Mutation::Kind kind, std::string_view key, std::string_view value = "") {
@@ -56,11 +56,11 @@ class IngestionTest : public testing::TestWithParam<StorageEngine> {
   bool ApplyRecord(Lsn lsn) {
     const auto is_ingested = std::make_shared<bool>();
     store->SetIngestionListener([is_ingested] { *is_ingested = true; });
-    Status status = store->Apply(kPartition, {1, lsn}, log[lsn - 1]);
+    Status status = store->Apply(kLoadedPartition, {1, lsn}, log[lsn - 1]);
     const bool is_pending = HasErrorCode(status, errors::kIngestionPending);
     if (is_pending) {
       EXPECT_TRUE(loop.RunUntil([&] { return *is_ingested; }));
-      status = store->Apply(kPartition, {1, lsn}, log[lsn - 1]);
+      status = store->Apply(kLoadedPartition, {1, lsn}, log[lsn - 1]);
     }
     EXPECT_EQ(status, OkStatus());
     return is_pending;
@@ -73,7 +73,8 @@ class IngestionTest : public testing::TestWithParam<StorageEngine> {
 
   void Recover() {
     Reopen();
-    for (Lsn lsn = store->GetAppliedPositions()[kPartition].lsn + 1; lsn <= log.size(); ++lsn) {
+    for (Lsn lsn = store->GetAppliedPositions()[kLoadedPartition].lsn + 1; lsn <= log.size();
+         ++lsn) {
       ApplyRecord(lsn);
     }
   }
@@ -97,7 +98,7 @@ class IngestionTest : public testing::TestWithParam<StorageEngine> {
   Status Advance(LoadStage stage, bool writes_marker = true) {
     if (writes_marker) Append(MakeBatch(Mutation::Kind::kPut, MakeMarkerKey(kLoadId, stage)));
     std::optional<Status> result;
-    store->AdvanceLoad(kPartition, kLoadId, stage, [&](const StatusOr<uint64_t>& count) {
+    store->AdvanceLoad(kLoadedPartition, kLoadId, stage, [&](const StatusOr<uint64_t>& count) {
       entry_count = count.value_or(0);
       result = count.status();
     });
@@ -112,7 +113,8 @@ class IngestionTest : public testing::TestWithParam<StorageEngine> {
 
   Rows ReadRows() {
     Rows rows;
-    const auto cursor = store->Scan(kPartition, {}, ScanDirection::kForward, ReadMode::kBlocking);
+    const auto cursor =
+        store->Scan(kLoadedPartition, {}, ScanDirection::kForward, ReadMode::kBlocking);
     while (cursor->Next()) rows.emplace(cursor->key(), cursor->value());
     EXPECT_EQ(cursor->status(), OkStatus());
     return rows;
@@ -195,10 +197,10 @@ TEST_P(IngestionTest, ReportsADuplicateInOneRunOrInTwo) {
 TEST_P(IngestionTest, ReplacesCachedAbsence) {
   AppendRun({{"idx0a", "1"}});
   std::string value;
-  EXPECT_FALSE(*store->Get(kPartition, "idx0a", ReadMode::kBlocking, &value));
+  EXPECT_FALSE(*store->Get(kLoadedPartition, "idx0a", ReadMode::kBlocking, &value));
   EXPECT_FALSE(ReadRows().contains("idx0a"));
   EXPECT_TRUE(Append(MakeRangeBatch(Mutation::Kind::kIngest)));
-  EXPECT_TRUE(*store->Get(kPartition, "idx0a", ReadMode::kBlocking, &value));
+  EXPECT_TRUE(*store->Get(kLoadedPartition, "idx0a", ReadMode::kBlocking, &value));
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "1"}}));
 }
 
@@ -222,10 +224,10 @@ TEST_P(IngestionTest, ReplayNeverDeletesAnIngestedRow) {
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "new"}}));
 
   // Replacing a copy flushes the deletion of the runs without a checkpoint.
-  ASSERT_EQ(store->Apply(kPartition + 1, {1, 1}, ""), OkStatus());
-  auto loader = store->CreateLoader(kPartition + 1);
+  ASSERT_EQ(store->Apply(kLoadedPartition + 1, {1, 1}, ""), OkStatus());
+  auto loader = store->CreateLoader(kLoadedPartition + 1);
   ASSERT_EQ(loader->Finish({}, {1, 1}), OkStatus());
-  ASSERT_EQ(store->DropPartition(kPartition + 1), OkStatus());
+  ASSERT_EQ(store->DropPartition(kLoadedPartition + 1), OkStatus());
   ASSERT_EQ(loader->Publish(), OkStatus());
   loader.reset();
   Recover();

@@ -12,11 +12,12 @@ namespace twinleaf::storage {
 namespace {
 
 using Lookup = PageTree::Lookup;
-using Rows = std::map<std::string, std::string, std::less<>>;
+using OrderedRows = std::map<std::string, std::string, std::less<>>;
 
 const KeyRange kAllKeys{"", "z"};
 
-void FillRange(PageTree& tree, const Rows& rows, const KeyRange& range, PageTree::Version version) {
+void FillRange(PageTree& tree, const OrderedRows& rows, const KeyRange& range,
+               PageTree::Version version) {
   std::vector<PageTree::Entry> entries;
   for (auto row = rows.lower_bound(range.begin); row != rows.lower_bound(range.end); ++row) {
     entries.push_back({row->first, row->second});
@@ -92,7 +93,7 @@ TEST(PageTreeTest, AscendingInsertionsFillTheirPages) {
 
 TEST(PageTreeTest, QueueLeavesNoEmptyPagesBehind) {
   PageTree tree(16 << 20);
-  Rows rows;
+  OrderedRows rows;
   tree.Fill(kAllKeys, {}, 1);
   for (int i = 0; i < 50000; ++i) {
     const std::string key = fmt::format("{:0100}", i);
@@ -170,7 +171,7 @@ class PageTreeModelTest : public testing::TestWithParam<int> {
 
   std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
   PageTree tree{GetParam() < 2 ? size_t{0} : size_t{64} << 20};
-  Rows rows;
+  OrderedRows rows;
   size_t hit_count = 0;
 };
 
@@ -206,7 +207,7 @@ TEST(PageTreeTest, ConcurrentReaderSeesWholePages) {
     }
   });
   std::mt19937_64 random(2);
-  Rows rows;
+  OrderedRows rows;
   for (uint64_t number = 0; number < kKeyCount; number += 2) rows[format_key(number)] = "";
   for (PageTree::Version version = 1; version < 500000; finished_version = version++) {
     const uint64_t number = random() % kKeyCount;

@@ -13,7 +13,7 @@
 namespace twinleaf::storage {
 namespace {
 
-constexpr PartitionId kPartition = 1;
+constexpr PartitionId kReadPartition = 1;
 
 // A database whose last level has two files of one row each. The scan starts in one of them.
 class RocksDbReaderTest : public testing::TestWithParam<ScanDirection> {
@@ -37,7 +37,7 @@ class RocksDbReaderTest : public testing::TestWithParam<ScanDirection> {
     const std::string path = directory + "/external";
     rocksdb::SstFileWriter writer({}, options);
     ASSERT_TRUE(writer.Open(path).ok());
-    ASSERT_TRUE(writer.Put(EncodeStoreKey(kPartition, key), "value").ok());
+    ASSERT_TRUE(writer.Put(EncodeStoreKey(kReadPartition, key), "value").ok());
     ASSERT_TRUE(writer.Finish().ok());
     ASSERT_TRUE(database->IngestExternalFile({path}, {}).ok());
   }
@@ -51,8 +51,9 @@ class RocksDbReaderTest : public testing::TestWithParam<ScanDirection> {
   // Returns the concatenated keys.
   StatusOr<std::string> ScanKeys(ReadMode mode) const {
     RocksDbReader reader(database.get(), nullptr);
-    const auto cursor = reader.Scan(
-        {EncodeStoreKey(kPartition, ""), EncodeStoreRangeEnd(kPartition, "")}, GetParam(), mode);
+    const auto cursor =
+        reader.Scan({EncodeStoreKey(kReadPartition, ""), EncodeStoreRangeEnd(kReadPartition, "")},
+                    GetParam(), mode);
     std::string keys;
     while (cursor->Next()) keys += cursor->key().substr(kPartitionPrefixSize);
     TL_RETURN_IF_ERROR(cursor->status());
@@ -69,7 +70,7 @@ class RocksDbReaderTest : public testing::TestWithParam<ScanDirection> {
 TEST_P(RocksDbReaderTest, CacheOnlyScanReportsAMissInTheNextFile) {
   std::string value;
   ASSERT_TRUE(*RocksDbReader(database.get(), nullptr)
-                   .Get(EncodeStoreKey(kPartition, first_key), ReadMode::kBlocking, &value));
+                   .Get(EncodeStoreKey(kReadPartition, first_key), ReadMode::kBlocking, &value));
   const StatusOr<std::string> keys = ScanKeys(ReadMode::kCacheOnly);
   EXPECT_TRUE(HasErrorCode(keys.status(), errors::kCacheMiss)) << keys.value_or("");
   for (const ReadMode mode : {ReadMode::kBlocking, ReadMode::kCacheOnly}) {

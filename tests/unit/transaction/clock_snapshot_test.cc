@@ -16,11 +16,7 @@ using PendingRecords = ScriptedCluster::PendingRecords;
 using access::Isolation;
 using namespace std::chrono_literals;
 
-const NodeId kReader = ScriptedCluster::GetAggregatorId(0);
-const NodeId kWriter = ScriptedCluster::GetAggregatorId(1);
 const NodeId kServer = ScriptedCluster::GetClockServerId(0);
-const NodeId kLeaves[] = {ScriptedCluster::GetLeafId(0), ScriptedCluster::GetLeafId(1),
-                          ScriptedCluster::GetLeafId(2)};
 
 class ClockSnapshotTest : public testing::Test {
  protected:

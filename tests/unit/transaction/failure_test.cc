@@ -15,8 +15,6 @@ using PendingRecords = ScriptedCluster::PendingRecords;
 using namespace std::chrono_literals;
 
 const NodeId kFirstAggregator = ScriptedCluster::GetAggregatorId(0);
-const NodeId kLeaves[] = {ScriptedCluster::GetLeafId(0), ScriptedCluster::GetLeafId(1),
-                          ScriptedCluster::GetLeafId(2)};
 
 class FailureTest : public testing::Test {
  protected:

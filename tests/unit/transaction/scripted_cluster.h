@@ -229,6 +229,11 @@ inline test_support::Step Add(PartitionId partition, std::string key, int amount
   return {test_support::Step::Kind::kAdd, partition, std::move(key), std::to_string(amount)};
 }
 
+inline const NodeId kLeaves[] = {ScriptedCluster::GetLeafId(0), ScriptedCluster::GetLeafId(1),
+                                 ScriptedCluster::GetLeafId(2)};
+inline const NodeId kReader = ScriptedCluster::GetAggregatorId(0);
+inline const NodeId kWriter = ScriptedCluster::GetAggregatorId(1);
+
 }  // namespace twinleaf::transaction
 
 #endif  // TWINLEAF_TESTS_UNIT_TRANSACTION_SCRIPTED_CLUSTER_H_

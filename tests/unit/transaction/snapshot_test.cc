@@ -10,13 +10,8 @@ namespace {
 using PendingRecords = ScriptedCluster::PendingRecords;
 using namespace std::chrono_literals;
 
-const NodeId kReader = ScriptedCluster::GetAggregatorId(0);
-const NodeId kWriter = ScriptedCluster::GetAggregatorId(1);
-const NodeId kLeaves[] = {ScriptedCluster::GetLeafId(0), ScriptedCluster::GetLeafId(1),
-                          ScriptedCluster::GetLeafId(2)};
-
 // The first scans of a program pin a snapshot.
-const test_support::ScriptOptions kScan{.is_scan = true};
+const test_support::ScriptOptions kScanOptions{.is_scan = true};
 const test_support::ScriptOptions kSingleRoundScan{.is_scan = true, .tries_single_round = true};
 
 class SnapshotTest : public testing::Test {
@@ -30,7 +25,7 @@ class SnapshotTest : public testing::Test {
     // The announcement of that clock precedes the timestamp.
     cluster.HoldMessages(kReader, kLeaves[1], MessageType::kPing);
     cluster.HoldMessages(kReader, kLeaves[2], MessageType::kPing);
-    const auto read = reader.Start({Scan(0), Scan(1)}, kScan);
+    const auto read = reader.Start({Scan(0), Scan(1)}, kScanOptions);
     cluster.simulator().RunFor(20ms);
     cluster.FailOver(0, 2, PendingRecords::kKept);
     EXPECT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
@@ -151,7 +146,7 @@ TEST_F(SnapshotTest, PrepareInFlightCommitsAboveSnapshotThatWasRead) {
   cluster.HoldMessages(kWriter, kLeaves[0], MessageType::kPrepare);
   const auto commit = writer.StartCommit();
   cluster.simulator().RunFor(20ms);
-  const auto read = reader.Start({Scan(0), Scan(1), Scan(2)}, kScan);
+  const auto read = reader.Start({Scan(0), Scan(1), Scan(2)}, kScanOptions);
   EXPECT_EQ(Describe(reader.Wait(read, 100ms)), "unfinished");
   cluster.ReleaseMessages(kWriter, kLeaves[0]);
   EXPECT_EQ(Describe(writer.Wait(commit)), "ok");
@@ -162,7 +157,7 @@ TEST_F(SnapshotTest, PrepareInFlightCommitsAboveSnapshotThatWasRead) {
 TEST_F(SnapshotTest, CommitBetweenTheRoundsIsSeenWholly) {
   cluster.GetHost(kLeaves[2]).ShiftWallClock(1h);
   cluster.HoldMessages(kReader, kLeaves[1], MessageType::kPinSnapshot);
-  const auto read = reader.Start({Scan(0), Scan(1), Scan(2)}, kScan);
+  const auto read = reader.Start({Scan(0), Scan(1), Scan(2)}, kScanOptions);
   cluster.simulator().RunFor(20ms);
   ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
   cluster.simulator().RunFor(20ms);
@@ -176,8 +171,9 @@ TEST_F(SnapshotTest, AcknowledgedCommitAboveEveryPinnedClockIsSeen) {
   cluster.GetHost(kLeaves[2]).ShiftWallClock(1h);
   cluster.HoldMessages(kWriter, kLeaves[0], MessageType::kResolve);
   ASSERT_EQ(Describe(writer.Commit()), "ok");
-  EXPECT_EQ(Describe(reader.Wait(reader.Start({Get(0, "other"), Scan(1)}, kScan), 50ms)), "");
-  EXPECT_EQ(Describe(reader.Run({Scan(0), Scan(1)}, kScan)), "a=1");
+  EXPECT_EQ(Describe(reader.Wait(reader.Start({Get(0, "other"), Scan(1)}, kScanOptions), 50ms)),
+            "");
+  EXPECT_EQ(Describe(reader.Run({Scan(0), Scan(1)}, kScanOptions)), "a=1");
 }
 
 TEST_F(SnapshotTest, RepeatableReadKeepsItsSnapshotAcrossCommitsAndMoves) {
@@ -520,13 +516,13 @@ TEST_F(ScanLoopSnapshotTest, ScanOfOneRoundSeesAllOrNothingOfAConcurrentCommit) 
 }
 
 TEST_F(ScanLoopSnapshotTest, ScanOfOneShardSeesAllOrNothingOfACommit) {
-  ASSERT_EQ(Describe(reader.Run({Scan(0), Scan(3)}, kScan)), "");
+  ASSERT_EQ(Describe(reader.Run({Scan(0), Scan(3)}, kScanOptions)), "");
   writer.Begin();
   ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(3, "b", "1")})), "");
   cluster.SetLogPaused(3, true);
   const auto commit = writer.StartCommit();
   cluster.simulator().RunFor(20ms);
-  const auto read = reader.Start({Scan(0), Scan(3)}, kScan);
+  const auto read = reader.Start({Scan(0), Scan(3)}, kScanOptions);
   cluster.simulator().RunFor(20ms);
   cluster.SetLogPaused(3, false);
   EXPECT_EQ(Describe(writer.Wait(commit)), "ok");
@@ -546,7 +542,8 @@ TEST_F(ScanLoopSnapshotTest, CallsOfASplitScanShareOneSnapshot) {
     return count;
   });
   EXPECT_EQ(reader.Wait(stream_count).value_or(0), 4);
-  EXPECT_EQ(Describe(reader.Run({Scan(0), Scan(1), Scan(3), Scan(4)}, kScan)), "a=1 b=1 c=1");
+  EXPECT_EQ(Describe(reader.Run({Scan(0), Scan(1), Scan(3), Scan(4)}, kScanOptions)),
+            "a=1 b=1 c=1");
 }
 
 TEST_F(SnapshotTest, CallsOfOneStatementShareSnapshot) {

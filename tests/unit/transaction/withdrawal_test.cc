@@ -11,8 +11,6 @@ using PendingRecords = ScriptedCluster::PendingRecords;
 using namespace std::chrono_literals;
 
 const NodeId kCoordinator = ScriptedCluster::GetAggregatorId(0);
-const NodeId kLeaves[] = {ScriptedCluster::GetLeafId(0), ScriptedCluster::GetLeafId(1),
-                          ScriptedCluster::GetLeafId(2)};
 
 // `writer` has an open transaction with a write in the partitions 0, its anchor, and 1.
 class WithdrawalTest : public testing::Test {

@@ -8,8 +8,8 @@
 namespace twinleaf::transaction {
 namespace {
 
-constexpr Duration kTimeout = std::chrono::seconds(5);
-constexpr Duration kPollPeriod = std::chrono::milliseconds(5);
+constexpr Duration kBackpressureTimeout = std::chrono::seconds(5);
+constexpr Duration kBackpressurePollPeriod = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -27,7 +27,7 @@ Status StoreBackpressure::WaitForStore() const {
     return OkStatus();
   }
   const io::Clock& clock = *shard_.environment.clock;
-  const MonotonicTime deadline = clock.GetMonotonicTime() + kTimeout;
+  const MonotonicTime deadline = clock.GetMonotonicTime() + kBackpressureTimeout;
   Partition& partition = *branch_.partition;
   do {
     TL_RETURN_IF_ERROR(branch_.interruption);
@@ -41,7 +41,7 @@ Status StoreBackpressure::WaitForStore() const {
       shard_.refusals.AddRefusals(RefusalCause::kWriteStall);
       return MakeWriteOverloadError(partition.id());
     }
-    io::SleepFiber(kPollPeriod);
+    io::SleepFiber(kBackpressurePollPeriod);
   } while (MustWait());
   return OkStatus();
 }
