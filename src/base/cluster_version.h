@@ -19,9 +19,11 @@ namespace cluster_version {
 inline constexpr ClusterVersion kBaseline = 5;
 // The formats of release 0.4.1: every message, program and record that its bug fixes have changed.
 inline constexpr ClusterVersion kSafetyFixes = 6;
+// The formats of release 0.5.0, which keeps serving at its peak load.
+inline constexpr ClusterVersion kPeakLoad = 7;
 
 // What this build supports. `min` must not exceed the previous release's `max`.
-inline constexpr VersionRange kSupported = {.min = kBaseline, .max = kSafetyFixes};
+inline constexpr VersionRange kSupported = {.min = kBaseline, .max = kPeakLoad};
 
 }  // namespace cluster_version
 
@@ -72,6 +74,8 @@ inline constexpr FormatChange kFormatChanges[] = {
     {StoredFormat::kBackupManifest, 3, cluster_version::kBaseline},
     // The same layout. Release 0.4.0 would drop fields of the definitions in it.
     {StoredFormat::kBackupManifest, 4, cluster_version::kSafetyFixes},
+    // The same layout. Release 0.4.1 would drop fields of the definitions in it.
+    {StoredFormat::kBackupManifest, 5, cluster_version::kPeakLoad},
     {StoredFormat::kSequenceAllocator, 2, cluster_version::kBaseline},
     {StoredFormat::kRow, 1, cluster_version::kBaseline},
     {StoredFormat::kPasswordRecord, 1, cluster_version::kBaseline},
