@@ -295,7 +295,7 @@ TEST_F(StandbyTest, PromotionRepeatsAnUpgradeJobThatItHasRolledBack) {
   constexpr std::string_view kStates =
       "SELECT state FROM information_schema.schema_jobs WHERE operation LIKE 'UPGRADE%' ORDER BY 1";
   ASSERT_EQ(Query(kStates), "running");
-  options_.cluster_version = cluster_version::kSafetyFixes;
+  options_.cluster_version = cluster_version::kSupported.max;
   SwitchToNewStandby();
   PromoteStandby();
   cluster_->RunFor(20s);
