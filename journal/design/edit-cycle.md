@@ -30,6 +30,14 @@ files, on a loaded machine. None was adopted.
 | One precompiled header of the standard library, Abseil, fmt and Protobuf | 9 to 28% | It hides missing includes, and GCC rejected it in targets with other flags |
 | `--param ggc-min-heapsize=2000000` | 2 to 23% | Up to 2 GB for each compiler process is too much for a default |
 
+Unity batches of eight files came later, and were adopted. The includes of a typical file are 143,000 lines and take 70% of its time, and a batch
+parses them once. The two programs alone took 81 CPU minutes as single files, and everything, with all test programs, takes 44 to 47 as batches
+(one run and two runs, on 32 and 24 cores). About 130 names with internal linkage had to become unique. They are now unique in each whole library, and not
+only in today's batches, because a new file shifts the batches. Functions that kept equal names have parameters of unrelated types, so no call changed its overload.
+
+Some files stay alone: generated Protobuf code, four files whose names collide with `using enum FunctionId`, the files that the tests' later release
+replaces, and those that define macros or `operator new`.
+
 The one table of error codes has a cost here: a new code recompiles almost everything.
 
 ## The restructuring's effect on speed
