@@ -8,6 +8,8 @@
 
 namespace twinleaf::io {
 
+class CpuScheduler;
+
 // The delay of requests that their clients would hardly notice.
 struct DelayAllowance {
   Duration delay{};  // The mean for each request.
@@ -17,7 +19,8 @@ struct DelayAllowance {
 };
 
 // Runs tasks one at a time on one thread. An iteration handles the ready I/O, timers and posted
-// tasks, then the deferred tasks, then the flush tasks, then sends the output of all streams.
+// tasks, then the deferred tasks, then a turn of its CpuScheduler, then the flush tasks, and then
+// sends the output of all streams.
 // Only Post() may be called from another thread. A stopped loop drops its pending tasks.
 class EventLoop {
  public:
@@ -39,6 +42,9 @@ class EventLoop {
 
   // Does nothing if the timer has fired.
   virtual void CancelTimer(TimerId id) = 0;
+
+  // Returns the scheduler for work that is long, or that may queue up.
+  virtual CpuScheduler& GetScheduler() = 0;
 
   // Reports a request whose client would hardly notice if this loop polled only every `interval`.
   // Call it for each request. From `min_requests_per_second` on, the loop may then collect events

@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/node_memory.h"
+#include "io/cpu_scheduler.h"
 #include "io/fiber_buffers.h"
 
 #ifdef __SANITIZE_ADDRESS__
@@ -138,6 +139,7 @@ class Fiber {
     fiber->self_ = std::move(idle_fibers.back());
     idle_fibers.pop_back();
     fiber->task_ = std::move(task);
+    fiber->work_class.reset();
     fiber->JoinGroup(group);
     fiber->Resume();
   }
@@ -165,6 +167,16 @@ class Fiber {
 
   // Returns the task that ends the present suspension.
   Task MakeWakeUpTask() const {
+    if (!work_class) [[likely]] {
+      return MakeResumeTask();
+    }
+    return [&loop = loop(), work_class = *work_class, resume = MakeResumeTask()]() mutable {
+      loop.GetScheduler().Submit(work_class, std::move(resume));
+    };
+  }
+
+  // The same, regardless of `work_class`.
+  Task MakeResumeTask() const {
     return [fiber = self_] {
       if (!fiber->is_cancelled_) fiber->Resume();
     };
@@ -172,6 +184,8 @@ class Fiber {
 
   EventLoop& loop() const { return *group_->loop_; }
   const char* stack() const { return stack_; }
+
+  std::optional<WorkClass> work_class;
 
  private:
   static void RunTasks(context::transfer_t transfer) {
@@ -319,8 +333,19 @@ void FiberEvent::Notify() {
 
 void YieldFiber() {
   Fiber& fiber = Fiber::GetCurrent();
-  fiber.loop().Post(fiber.MakeWakeUpTask());
+  if (fiber.work_class) return YieldFiber(*fiber.work_class);
+  fiber.loop().Post(fiber.MakeResumeTask());
   fiber.Suspend();
+}
+
+void YieldFiber(WorkClass work_class) {
+  Fiber& fiber = Fiber::GetCurrent();
+  fiber.loop().GetScheduler().SubmitSlice(work_class, fiber.MakeResumeTask());
+  fiber.Suspend();
+}
+
+std::optional<WorkClass> SetFiberWorkClass(std::optional<WorkClass> work_class) {
+  return std::exchange(Fiber::GetCurrent().work_class, work_class);
 }
 
 void SleepFiber(Duration delay) {

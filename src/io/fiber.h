@@ -5,9 +5,11 @@
 #include <cstdint>
 #include <list>
 #include <memory>
+#include <optional>
 
 #include "base/task.h"
 #include "io/event_loop.h"
+#include "io/work_class.h"
 
 namespace twinleaf::io {
 
@@ -78,6 +80,12 @@ class FiberEvent {
 
 // Suspends the current fiber until its loop has polled for I/O once.
 void YieldFiber();
+// The same, but the fiber continues as a slice of `work_class` in its loop's CpuScheduler.
+void YieldFiber(WorkClass work_class);
+
+// From now on, the current fiber continues after every wait as a unit of `work_class`, or without
+// the scheduler if that is empty, as a new fiber does. Returns the previous class.
+std::optional<WorkClass> SetFiberWorkClass(std::optional<WorkClass> work_class);
 
 // Suspends the current fiber for `delay`.
 void SleepFiber(Duration delay);

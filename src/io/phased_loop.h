@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "io/cpu_scheduler.h"
 #include "io/event_loop.h"
 
 namespace twinleaf::io {
@@ -11,6 +12,10 @@ namespace twinleaf::io {
 // The order of the phases that end an iteration, shared by the real and the simulated loop.
 class PhasedLoop : public EventLoop {
  public:
+  explicit PhasedLoop(const Clock* clock)
+      : cpu_scheduler_(clock, [this] { MarkIterationUnfinished(); }) {}
+
+  CpuScheduler& GetScheduler() override { return cpu_scheduler_; }
   void Defer(Task task) override { AddTask(deferred_tasks_, std::move(task)); }
   void DeferFlush(Task task) override { AddTask(flush_tasks_, std::move(task)); }
 
@@ -18,17 +23,28 @@ class PhasedLoop : public EventLoop {
   void DeferSend(Task task) { AddTask(send_tasks_, std::move(task)); }
 
  protected:
-  // Runs the three phases until none has a task left.
-  void FinishIteration() {
+  // Runs the scheduler's turn, and the three phases until none has a task left. `is_idle` states
+  // that the iteration has had no event and no task.
+  void FinishIteration(bool is_idle) {
+    const auto run_deferred_tasks = [this] {
+      while (RunTasks(deferred_tasks_)) {
+      }
+      return !is_abandoned_;
+    };
+    if (run_deferred_tasks()) cpu_scheduler_.RunTurn(is_idle, run_deferred_tasks);
     while (RunTasks(deferred_tasks_) || RunTasks(flush_tasks_) || RunTasks(send_tasks_)) {
     }
     is_iteration_unfinished_ = false;
   }
 
+  // While this holds after FinishIteration(), the next iteration must follow at once.
+  bool HasScheduledWork() const { return cpu_scheduler_.has_work(); }
+
   // Makes FinishIteration() run no further task, now or later.
   void AbandonIteration() { is_abandoned_ = true; }
 
   void DropPhaseTasks() {
+    cpu_scheduler_.DropTasks();
     std::exchange(deferred_tasks_, {}).clear();
     std::exchange(flush_tasks_, {}).clear();
     std::exchange(send_tasks_, {}).clear();
@@ -40,6 +56,10 @@ class PhasedLoop : public EventLoop {
  private:
   void AddTask(std::vector<Task>& tasks, Task task) {
     tasks.push_back(std::move(task));
+    MarkIterationUnfinished();
+  }
+
+  void MarkIterationUnfinished() {
     if (!std::exchange(is_iteration_unfinished_, true)) HandleFirstPhaseTask();
   }
 
@@ -53,6 +73,7 @@ class PhasedLoop : public EventLoop {
     return true;
   }
 
+  CpuScheduler cpu_scheduler_;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> flush_tasks_;
   std::vector<Task> send_tasks_;

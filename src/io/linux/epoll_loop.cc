@@ -29,7 +29,8 @@ Status EpollLoop::CheckKernelSupport() {
 }
 
 EpollLoop::EpollLoop(const Clock* clock)
-    : clock_(clock),
+    : PhasedLoop(clock),
+      clock_(clock),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_up_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   TL_CHECK(epoll_.is_valid() && wake_up_event_.is_valid(), "errno is {}", errno);
@@ -63,10 +64,10 @@ void EpollLoop::CancelTimer(TimerId id) {
 }
 
 void EpollLoop::Run() {
-  while (!is_stopped_) {
-    FinishIteration();
+  for (bool is_idle = false; !is_stopped_;) {
+    FinishIteration(is_idle);
     WaitForPollInterval();
-    WaitForEvents();
+    is_idle = WaitForEvents() == 0 && !has_posted_tasks_;
     if (durable_writer_) durable_writer_->RunCompletions();
     RunExpiredTimers();
     RunPostedTasks();
@@ -113,12 +114,12 @@ DurableWriter& EpollLoop::GetDurableWriter() {
 // Senders find no waiter on the sockets meanwhile, which saves them the wake-up.
 void EpollLoop::WaitForPollInterval() {
   const Duration interval = poll_controller_.interval();
-  if (interval == Duration::zero() || has_posted_tasks_) return;
+  if (interval == Duration::zero() || HasReadyTasks()) return;
   std::this_thread::sleep_for(poll_time_ + interval - clock_->GetMonotonicTime());
 }
 
 Duration EpollLoop::GetTimeout(MonotonicTime now) const {
-  const Duration limit = has_posted_tasks_ ? Duration::zero() : kMaxSleep;
+  const Duration limit = HasReadyTasks() ? Duration::zero() : kMaxSleep;
   return timers_.empty() ? limit
                          : std::clamp(timers_.begin()->first.first - now, Duration::zero(), limit);
 }
@@ -149,7 +150,7 @@ int EpollLoop::SleepUntilEvent(std::span<epoll_event> events, MonotonicTime now)
   return event_count >= 0 ? event_count : epoll_wait(epoll_.get(), events.data(), capacity, 0);
 }
 
-void EpollLoop::WaitForEvents() {
+int EpollLoop::WaitForEvents() {
   const MonotonicTime start_time = clock_->GetMonotonicTime();
   const Duration poll_duration =
       busy_poll_controller_.ChoosePollDuration(GetDelayAllowance().delay, start_time);
@@ -163,6 +164,7 @@ void EpollLoop::WaitForEvents() {
   for (int i = 0; i < event_count; ++i) {
     if (Watcher* watcher = watchers_[events[i].data.fd]) watcher->HandleEvents(events[i].events);
   }
+  return event_count;
 }
 
 void EpollLoop::RunExpiredTimers() {

@@ -65,7 +65,9 @@ class EpollLoop final : public PhasedLoop {
 
  private:
   void WaitForPollInterval();
-  void WaitForEvents();
+  bool HasReadyTasks() const { return has_posted_tasks_ || HasScheduledWork(); }
+  // Returns the number of events that it has handled.
+  int WaitForEvents();
   // These two return the number of events that they have stored.
   int PollBusily(std::span<epoll_event> events, MonotonicTime now, Duration timeout);
   int SleepUntilEvent(std::span<epoll_event> events, MonotonicTime now);

@@ -69,14 +69,16 @@ void SimulatedLoop::RunIteration() {
   if (is_paused_ || is_halted_) return;
   is_running_ = true;
   const auto run_tasks = [this] {
+    const bool is_idle = due_ids_.empty();
     for (const TimerId id : std::exchange(due_ids_, {})) {
       if (is_halted_) break;
       if (auto task = tasks_.extract(id)) task.mapped()();
     }
-    FinishIteration();
+    FinishIteration(is_idle);
   };
   has_bounded_turns_ ? RunBoundedTurn(run_tasks) : run_tasks();
   is_running_ = false;
+  if (HasScheduledWork()) ScheduleIteration();
 }
 
 }  // namespace twinleaf::simulated_io

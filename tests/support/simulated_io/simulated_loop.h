@@ -17,8 +17,8 @@ namespace twinleaf::simulated_io {
 class SimulatedLoop final : public io::PhasedLoop {
  public:
   // With `has_bounded_turns`, each iteration runs in RunBoundedTurn().
-  explicit SimulatedLoop(Scheduler* scheduler, bool has_bounded_turns = false)
-      : scheduler_(scheduler), has_bounded_turns_(has_bounded_turns) {}
+  SimulatedLoop(Scheduler* scheduler, const io::Clock* clock, bool has_bounded_turns = false)
+      : PhasedLoop(clock), scheduler_(scheduler), has_bounded_turns_(has_bounded_turns) {}
   ~SimulatedLoop() override { DropTasks(); }
 
   void Post(Task task) override;

@@ -41,7 +41,7 @@ void Host::SetClockRate(double rate) {
 
 struct Process::Loop {
   explicit Loop(Host& host, bool has_bounded_turns = false)
-      : loop(host.scheduler_, has_bounded_turns),
+      : loop(host.scheduler_, &host, has_bounded_turns),
         network(host.fabric_->CreateNetwork(host.name_, &loop)),
         random(host.scheduler_->random()()) {}
 

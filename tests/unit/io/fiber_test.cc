@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <string>
 
 #include "tests/support/simulated_io/simulator.h"
@@ -18,6 +19,28 @@ class FiberTest : public testing::Test {
   simulated_io::Process process{&simulator.GetHost("host")};
   Environment environment = process.CreateLoop("main", Runtime::Priority::kNormal);
 };
+
+TEST_F(FiberTest, ContinuesInTheOrderOfItsWorkClass) {
+  FiberGroup group(environment.loop);
+  std::array<FiberEvent, 3> events;
+  std::string trace;
+  const auto start_fiber = [&](size_t index, std::optional<WorkClass> work_class) {
+    group.Start([&, index, work_class] {
+      EXPECT_EQ(SetFiberWorkClass(work_class), std::nullopt);
+      events[index].Wait();
+      trace += std::to_string(index);
+    });
+  };
+  // The second round reuses the fibers of the first.
+  for (int round = 0; round < 2; ++round) {
+    start_fiber(0, WorkClass::kBackground);
+    start_fiber(1, WorkClass::kTransaction);
+    start_fiber(2, std::nullopt);
+    for (FiberEvent& event : events) event.Notify();
+    simulator.RunFor(milliseconds(1));
+  }
+  EXPECT_EQ(trace, "210210");
+}
 
 TEST_F(FiberTest, ContinuesAfterEachKindOfWait) {
   FiberGroup group(environment.loop);

@@ -70,6 +70,7 @@ class ManualLoop final : public io::EventLoop {
     return last_timer_id_;
   }
   void CancelTimer(TimerId id) override { timers_.erase(id); }
+  io::CpuScheduler& GetScheduler() override { std::abort(); }  // A store submits no work.
 
   void RunPostedTasks() {
     const auto due_timer = std::ranges::find_if(timers_, [](const auto& timer) {
