@@ -646,6 +646,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Rows expired while a dump was loaded](bugs/fixed/schema/expiration-during-dump-load.md)
 - [Row expiration resumed before an interrupted load was complete](bugs/fixed/schema/expiration-during-interrupted-load.md)
 - [Inserts without foreign key checks stopped row expiration for hours, or for good](bugs/fixed/schema/expiration-hold-stops-live-table.md)
+- [Row expiration took local times as UTC](bugs/fixed/schema/expiration-ignores-local-time.md)
 - [Row expiration ignored `read_only`](bugs/fixed/schema/expiration-ignores-read-only.md)
 - [Rows expired during a load that copied or renamed its table](bugs/fixed/schema/expiration-misses-copied-and-renamed-tables.md)
 - [One row stopped the expiration of its partition](bugs/fixed/schema/expiration-stops-at-failing-row.md)

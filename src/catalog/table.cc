@@ -39,6 +39,7 @@ void EncodeColumn(const Column& column, stored::Column& output) {
   output.set_initial_value(column.initial_value);
   output.set_comment(column.comment);
   output.set_ttl_interval(column.ttl_interval);
+  for (const std::string& zone : column.ttl_time_zones) output.add_ttl_time_zones(zone);
   output.set_generated_kind(static_cast<uint32_t>(column.generated_kind));
 }
 
@@ -53,6 +54,7 @@ StatusOr<Column> DecodeColumn(const stored::Column& input) {
                 .initial_value = input.initial_value(),
                 .comment = input.comment(),
                 .ttl_interval = input.ttl_interval(),
+                .ttl_time_zones = {input.ttl_time_zones().begin(), input.ttl_time_zones().end()},
                 .generated_kind = static_cast<GeneratedKind>(input.generated_kind())};
   if (!type_reader.ok()) {
     // The error names the remedy for a type of an earlier release.

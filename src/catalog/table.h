@@ -91,6 +91,9 @@ struct Column {
   // Such as "30 DAY": a row is deleted that long after the column's value. At most one column of
   // a table has it.
   std::string ttl_interval;
+  // For a DATETIME or DATE: a row is deleted once it has expired with the value taken in each of
+  // these time zones. Empty means UTC. Since cluster version 7.
+  std::vector<std::string> ttl_time_zones;
   // A generated column always has the value of its `default_expression`, which is in parentheses.
   GeneratedKind generated_kind = GeneratedKind::kNone;
 };

@@ -309,8 +309,12 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone, Syntax syn
   text += FormatComment(" COMMENT=", table.comment);
   if (const std::optional<uint32_t> position = table.FindTtlColumn()) {
     const catalog::Column& column = table.columns[*position];
-    text += " " + HideFromMysql(fmt::format("TTL={} + INTERVAL {}", QuoteInComment(column.name),
-                                            column.ttl_interval));
+    std::string option =
+        fmt::format("TTL={} + INTERVAL {}", QuoteInComment(column.name), column.ttl_interval);
+    // The name of a time zone has no quote and no comment delimiter.
+    if (!column.ttl_time_zones.empty())
+      option += fmt::format(" AT TIME ZONE '{}'", fmt::join(column.ttl_time_zones, "' AND '"));
+    text += " " + HideFromMysql(option);
   }
   if (table.IsUnsharded()) {
     text += " " + HideFromMysql("UNSHARDED");

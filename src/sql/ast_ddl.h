@@ -81,7 +81,8 @@ struct CharacterSetOptions {
 
 struct TtlOption {
   std::string column;
-  std::string interval;  // Such as "30 DAY". Empty for REMOVE TTL.
+  std::string interval;                 // Such as "30 DAY". Empty for REMOVE TTL.
+  std::vector<std::string> time_zones;  // Of AT TIME ZONE.
 };
 
 // Options that only tune MySQL's storage, such as MAX_ROWS, are dropped.

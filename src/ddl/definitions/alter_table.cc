@@ -19,6 +19,7 @@
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/transition.h"
+#include "ddl/definitions/ttl_definition.h"
 #include "ddl/definitions/zoned_checks.h"
 #include "ddl/names.h"
 #include "execution/write/transitional_columns.h"
@@ -167,7 +168,7 @@ class Alteration {
     RemoveUnusedIndexExpressions(table_);
     TL_RETURN_IF_ERROR(UpdateColumnNames());
     TL_RETURN_IF_ERROR(UpdateIndexExpressionTypes(table_));
-    TL_RETURN_IF_ERROR(SetTtl(statement_.options, table_));
+    TL_RETURN_IF_ERROR(SetTtl(statement_.options, &old_, table_, builder_));
     TL_RETURN_IF_ERROR(ChangeShardKey());
     ReleaseLookupIndexes(old_, table_);
     TL_RETURN_IF_ERROR(AddNewConstraints());
@@ -438,6 +439,7 @@ class Alteration {
     column.id = current.id;
     column.initial_value = current.initial_value;
     column.ttl_interval = current.ttl_interval;
+    column.ttl_time_zones = current.ttl_time_zones;
     if (action.column.is_auto_increment) {
       column.sequence_id = current.sequence_id != 0 ? current.sequence_id : builder_.AllocateId();
     }

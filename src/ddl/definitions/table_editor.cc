@@ -312,17 +312,6 @@ Status SetShardKey(const std::vector<std::string>& names, const sql::TableOption
   return OkStatus();
 }
 
-Status SetTtl(const sql::TableOptions& options, Table& table) {
-  if (!options.ttl) return OkStatus();
-  for (Column& column : table.columns) column.ttl_interval.clear();
-  if (options.ttl->interval.empty()) return OkStatus();
-  const std::optional<uint32_t> position = table.FindColumn(options.ttl->column);
-  if (!position)
-    return MakeError(errors::kUnknownColumn, "Unknown column '{}' in 'TTL'", options.ttl->column);
-  table.columns[*position].ttl_interval = options.ttl->interval;
-  return OkStatus();
-}
-
 void SetRowFormat(const sql::TableOptions& options, Table& table, const ChangeBuilder& builder) {
   if (builder.session().active_version < cluster_version::kSafetyFixes) return;
   table.has_dynamic_row_format =

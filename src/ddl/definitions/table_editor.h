@@ -32,7 +32,6 @@ Status ValidateNewIndexName(std::string_view name, const catalog::Table& table);
 // These do nothing if the statement lacks the clause.
 Status SetShardKey(const std::vector<std::string>& names, const sql::TableOptions& options,
                    catalog::Table& table);
-Status SetTtl(const sql::TableOptions& options, catalog::Table& table);
 void SetRowFormat(const sql::TableOptions& options, catalog::Table& table,
                   const ChangeBuilder& builder);
 

@@ -16,6 +16,7 @@
 #include "ddl/definitions/publication.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
+#include "ddl/definitions/ttl_definition.h"
 #include "types/utf8.h"
 
 namespace twinleaf::ddl {
@@ -54,7 +55,7 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
     TL_RETURN_IF_ERROR(InsertColumn(column, table.columns.size(), table, builder));
   }
   TL_RETURN_IF_ERROR(SetShardKey(statement.shard_key, statement.options, table));
-  TL_RETURN_IF_ERROR(SetTtl(statement.options, table));
+  TL_RETURN_IF_ERROR(SetTtl(statement.options, nullptr, table, builder));
   TL_RETURN_IF_ERROR(AddConstraints(statement.elements, table, builder));
   for (size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].is_nullable == true && !columns[i].is_auto_increment &&

@@ -43,6 +43,34 @@ constexpr RetryLimits kPassLimits{.stall_timeout = 20s, .memory_timeout = 15s};
 constexpr uint32_t kMaxLockWaitShift = 2;
 constexpr uint32_t kMaxStatementTimeoutShift = 6;
 
+// Returns the value of `expression` in `zone`, or nothing if that is out of range.
+std::optional<DateTime> EvaluateInTimeZone(const expression::Expression& expression, TimeZone zone,
+                                           WallTime now) {
+  expression::EvaluationContext evaluation;
+  evaluation.strict = true;
+  evaluation.statement_time = now;
+  evaluation.time_zone = zone;
+  Value value;
+  if (!expression.Evaluate({}, evaluation, &value).ok() || value.is_null()) return std::nullopt;
+  return value.GetDateTime();
+}
+
+// Returns the highest local time in `zone` that has expired, or nothing if none has. `cutoff` is
+// "now() - interval ...". A change of the UTC offset shortens no row's lifetime.
+std::optional<DateTime> ComputeLocalCutoff(const expression::Expression& cutoff, TimeZone zone,
+                                           WallTime now) {
+  const std::optional<DateTime> utc = EvaluateInTimeZone(cutoff, TimeZone(), now);
+  if (!utc || zone.is_utc()) return utc;
+  const std::optional<DateTime> by_calendar = EvaluateInTimeZone(cutoff, zone, now);
+  if (!by_calendar || utc->year == 0) return std::nullopt;
+  // If the local time will be repeated, lower values can be of later instants.
+  const DateTime local = zone.ConvertToLocal(*utc);
+  const int64_t repetition_microseconds =
+      zone.ConvertToLatestUtc(local).ToEpochMicroseconds() - utc->ToEpochMicroseconds();
+  return DateTime::FromEpochMicroseconds(std::min(
+      by_calendar->ToEpochMicroseconds(), local.ToEpochMicroseconds() - repetition_microseconds));
+}
+
 StatusOr<execution::ColumnFilter> MakeExpirationFilter(const catalog::Table& table,
                                                        expression::EvaluationContext& evaluation) {
   const std::optional<uint32_t> ttl_position = table.FindTtlColumn();
@@ -56,10 +84,20 @@ StatusOr<execution::ColumnFilter> MakeExpirationFilter(const catalog::Table& tab
   filter.range.end = filter.range.begin;
   TL_ASSIGN_OR_RETURN(const expression::ExpressionPtr expression,
                       BindStoredExpression("now() - interval " + column.ttl_interval, table));
-  Value cutoff;
+  std::vector<TimeZone> zones(column.ttl_time_zones.empty() ? 1 : 0);
+  for (const std::string& name : column.ttl_time_zones) {
+    TL_ASSIGN_OR_RETURN(zones.emplace_back(), TimeZone::Find(name));
+  }
   // No value is older than a cutoff outside the range of the type.
-  if (expression->Evaluate({}, evaluation, &cutoff).ok() && !cutoff.is_null() &&
-      AssignToColumn(expression->type(), column.type, {column.name, 1}, evaluation, &cutoff).ok()) {
+  int64_t packed_cutoff = INT64_MAX;
+  for (const TimeZone zone : zones) {
+    const std::optional<DateTime> local_cutoff =
+        ComputeLocalCutoff(*expression, zone, evaluation.statement_time);
+    if (!local_cutoff) return filter;
+    packed_cutoff = std::min(packed_cutoff, local_cutoff->Pack());
+  }
+  Value cutoff = Value::FromDateTime(DateTime::Unpack(packed_cutoff));
+  if (AssignToColumn(expression->type(), column.type, {column.name, 1}, evaluation, &cutoff).ok()) {
     filter.range.end.clear();
     execution::AppendIndexKeyPart(cutoff, column, 0, &filter.range.end);
     filter.range.end += '\0';

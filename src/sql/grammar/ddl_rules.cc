@@ -220,6 +220,10 @@ TtlOption ReadTtlOption(TokenStream& tokens) {
   for (const char* unit : {"SECOND", "MINUTE", "HOUR", "DAY", "WEEK", "MONTH", "QUARTER", "YEAR"}) {
     if (!tokens.Accept(unit)) continue;
     ttl.interval = std::to_string(count) + " " + unit;
+    if (!tokens.Accept("AT TIME ZONE")) return ttl;
+    do {
+      ttl.time_zones.push_back(tokens.ReadString());
+    } while (tokens.Accept("AND"));
     return ttl;
   }
   tokens.FailSyntax();

@@ -202,6 +202,91 @@ TEST_F(RowExpirationTest, AClockThatIsAheadDeletesNoLiveRow) {
   }
 }
 
+TEST_F(RowExpirationTest, ALocalTimeExpiresOnlyOnceItHasInEveryZone) {
+  const struct {
+    const char* session_zone;
+    const char* clause;
+    const char* expected_ids;  // Each is the hours from its value to the present time in UTC.
+  } cases[] = {{"-08:00", "", "0,3,5,11"},
+               {"+09:00", "", "0,3"},
+               {"+00:00", "AT TIME ZONE 'America/Los_Angeles'", "0,3,5,11"},
+               {"-08:00", "AT TIME ZONE '+02:00'", "0"},
+               {"+00:00", "AT TIME ZONE '+02:00' AND '-02:00'", "0,3,5"}};
+  for (size_t i = 0; i < std::size(cases); ++i) {
+    Execute(fmt::format("SET time_zone = '{}'", cases[i].session_zone));
+    Execute(fmt::format("CREATE TABLE t{} (id INT, time DATETIME) TTL = time + INTERVAL 4 HOUR {}",
+                        i, cases[i].clause));
+    for (const int hours : {0, 3, 5, 11, 13}) {
+      Execute(fmt::format("INSERT INTO t{0} VALUES ({1}, UTC_TIMESTAMP() - INTERVAL {1} HOUR)", i,
+                          hours));
+    }
+  }
+  Execute("SET time_zone = '-08:00'");
+  Execute("CREATE TABLE converted (id INT, time TIMESTAMP) TTL = time + INTERVAL 4 HOUR");
+  Execute("INSERT INTO converted VALUES (0, NOW()), (5, NOW() - INTERVAL 5 HOUR)");
+  Execute("ALTER TABLE converted MODIFY time DATETIME");
+  WaitForPass();
+  for (size_t i = 0; i < std::size(cases); ++i)
+    EXPECT_EQ(ListIds(fmt::format("t{}", i)), cases[i].expected_ids) << i;
+  EXPECT_EQ(ListIds("converted"), "0");
+}
+
+TEST_F(RowExpirationTest, DefinitionsKeepTheirTimeZones) {
+  Execute("SET time_zone = '-08:00'");
+  CreateEvents();
+  Execute("SET time_zone = '+00:00'");
+  Execute("ALTER TABLE events MODIFY time DATETIME(6), TTL = time + INTERVAL 1 HOUR");
+  Execute("CREATE TABLE copy LIKE events");
+  Execute("BACKUP DATABASE shop TO 'zones'");
+  Execute("DROP DATABASE shop");
+  Execute("RESTORE DATABASE shop FROM 'zones'");
+  Execute("USE shop");
+  const std::string dump = Query("SHOW CREATE TABLE copy");
+  EXPECT_THAT(dump, HasSubstr("INTERVAL 1 HOUR AT TIME ZONE '+00:00' AND '-08:00' */"));
+  Execute("DROP TABLE copy");
+  Execute(dump.substr(dump.find("CREATE TABLE")));
+  EXPECT_EQ(Query("SHOW CREATE TABLE copy"), dump);
+
+  EXPECT_THAT(Query("ALTER TABLE copy TTL = time + INTERVAL 1 DAY AT TIME ZONE 'Mars/Olympus'"),
+              StartsWith("ERROR 1298"));
+  Execute("ALTER TABLE copy MODIFY time TIMESTAMP NULL");
+  EXPECT_THAT(Query("SHOW CREATE TABLE copy"), Not(HasSubstr("AT TIME ZONE")));
+  EXPECT_THAT(Query("ALTER TABLE copy TTL = time + INTERVAL 1 DAY AT TIME ZONE 'UTC'"),
+              HasSubstr("takes no AT TIME ZONE"));
+}
+
+TEST_F(RowExpirationTest, AChangeOfTheUtcOffsetShortensNoLifetime) {
+  Execute("SET time_zone = 'America/Los_Angeles'");
+  Execute("CREATE TABLE carts (id INT, time DATETIME) TTL = time + INTERVAL 1 HOUR");
+  const auto set_utc_time = [&](std::string_view time) {
+    const std::chrono::seconds shift(std::stoll(
+        Query(fmt::format("SELECT TIMESTAMPDIFF(SECOND, UTC_TIMESTAMP(), '{}')", time))));
+    for (auto& node : cluster_->nodes()) node.host().ShiftWallClock(shift);
+    WaitForPass();
+  };
+  // It is 03:10 local time. The hour from 02:00 was skipped, so the first row is 20 minutes old.
+  set_utc_time("2027-03-14 10:10:00");
+  Execute("INSERT INTO carts VALUES (1, '2027-03-14 01:50'), (2, '2027-03-14 01:00')");
+  WaitForPass();
+  EXPECT_EQ(ListIds("carts"), "1");
+  // It is 01:40 local time for the second time, and the first row is 30 minutes old.
+  set_utc_time("2027-11-07 09:40:00");
+  Execute("INSERT INTO carts VALUES (3, '2027-11-07 01:10'), (4, '2027-11-07 00:30')");
+  WaitForPass();
+  EXPECT_EQ(ListIds("carts"), "3");
+}
+
+class UnfinalizedExpirationTest : public ClusterFixture {};
+
+TEST_F(UnfinalizedExpirationTest, TimeZonesNeedTheNewClusterVersion) {
+  StartSqlCluster({.leaf_count = 2, .cluster_version = cluster_version::kPeakLoad - 1});
+  Execute("SET time_zone = '-08:00'");
+  Execute("CREATE TABLE carts (time DATETIME) TTL = time + INTERVAL 1 DAY");
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("takes column 'time' as UTC"));
+  EXPECT_THAT(Query("ALTER TABLE carts TTL = time + INTERVAL 1 DAY AT TIME ZONE '-08:00'"),
+              StartsWith("ERROR 1235"));
+}
+
 TEST_F(RowExpirationTest, TheOptionFollowsItsColumn) {
   CreateEvents();
   Execute("ALTER TABLE events CHANGE time created TIMESTAMP NULL FIRST");
