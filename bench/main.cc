@@ -73,7 +73,19 @@ void AddOptions(CLI::App& command, Options& options) {
       ->check(CLI::NonNegativeNumber);
   command.add_option("--checkout-zipf", options.checkout_zipf_exponent, "The skew of bought items")
       ->check(CLI::NonNegativeNumber);
-  command.add_option("--retries", options.retry_count, "Immediate retries after error 1213");
+  AddChoice(command, "--retry-policy", options.retry_mode,
+            "Retry error 1213 with backoff: as the manual recommends, or without a budget",
+            {{"budget", RetryMode::kBudget}, {"all", RetryMode::kAll}});
+  command.add_option("--retries", options.retry_count, "Immediate retries after error 1213")
+      ->excludes("--retry-policy");
+  command
+      .add_option("--pool-timeout", options.pool_timeout_seconds,
+                  "Seconds that an operation waits for a connection; 0 is no limit")
+      ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--read-cost", options.read_cost,
+                  "Each point read hashes this many times 16 KB, to load the leaves")
+      ->check(CLI::Range(0, 1000));
   command.add_option("--processes", options.process_count, "Worker processes; 0 chooses a count")
       ->check(CLI::Range(0U, kMaxProcessCount));
   command.add_option("--instance", options.instance, "Distinct for programs that run at one time")

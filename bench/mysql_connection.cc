@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <errmsg.h>
 #include <fcntl.h>
 #include <mysql.h>
+#include <mysqld_error.h>
 #include <openssl/err.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -18,6 +20,7 @@
 #include "bench/sql_connection.h"
 #include "io/fiber.h"
 #include "io/linux/epoll_loop.h"
+#include "io/linux/socket_address.h"
 
 namespace twinleaf::bench {
 namespace {
@@ -25,6 +28,8 @@ namespace {
 constexpr size_t kMaxColumnCount = 8;
 constexpr size_t kMaxPreparedValueSize = 128;
 constexpr unsigned kTlsConnectTimeoutSeconds = 10;
+
+bool IsClientError(unsigned number) { return number >= CR_MIN_ERROR && number <= CR_MAX_ERROR; }
 
 class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watcher {
  public:
@@ -34,30 +39,17 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
         workers_(environment.workers) {}
   ~MysqlConnection() override { Close(); }
 
+  // The library would try a name's next address on a new socket with the same descriptor number,
+  // which the loop does not watch. Its TLS connections block, and so need no such help.
   Status Open(const std::string& address, const std::string& database) override {
-    const size_t separator = address.rfind(':');
-    uint32_t port = 0;
-    if (separator == std::string::npos || !absl::SimpleAtoi(address.substr(separator + 1), &port)) {
-      return MakeError(errors::kInvalidArgument, "host '{}' is not of the form HOST:PORT", address);
+    if (!options_.tls_ca_path.empty()) return OpenAddress(address, database);
+    TL_ASSIGN_OR_RETURN(const auto socket_addresses, io::SocketAddress::LookUp(address));
+    Status status;
+    for (const io::SocketAddress& socket_address : socket_addresses) {
+      status = OpenAddress(socket_address.Format(), database);
+      if (status.ok() || !IsClientError(GetErrorCode(status).number)) break;
     }
-    const std::string host = address.substr(0, separator);
-    Close();
-    mysql_ = mysql_init(nullptr);
-    const unsigned protocol = MYSQL_PROTOCOL_TCP;
-    mysql_options(mysql_, MYSQL_OPT_NONBLOCK, nullptr);
-    mysql_options(mysql_, MYSQL_OPT_PROTOCOL, &protocol);
-    mysql_options(mysql_, MYSQL_SET_CHARSET_NAME, "utf8mb4");
-    if (options_.tls_ca_path.empty()) {
-      is_open_ = Await(mysql_real_connect_start, mysql_real_connect_cont, mysql_, host.c_str(),
-                       options_.user.c_str(), options_.password.c_str(),
-                       database.empty() ? nullptr : database.c_str(), port, nullptr, 0) != nullptr;
-    } else {
-      ConnectWithTls(host, port, database);
-    }
-    if (!is_open_) return TakeError();
-    // After a TLS handshake, the library leaves the socket blocking.
-    fcntl(mysql_get_socket(mysql_), F_SETFL, O_NONBLOCK);
-    return OkStatus();
+    return status;
   }
 
   bool IsOpen() const override { return is_open_; }
@@ -81,6 +73,7 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
   StatusOr<QueryResult> ExecutePrepared(const char* sql,
                                         std::initializer_list<Parameter> parameters) override {
     TL_ASSIGN_OR_RETURN(MYSQL_STMT * statement, Prepare(sql));
+    if (statement == nullptr) return ExecuteText(InterpolateParameters(sql, parameters));
     absl::InlinedVector<MYSQL_BIND, 12> binds(parameters.size());
     absl::InlinedVector<std::string, 12> decimals(parameters.size());
     for (size_t i = 0; i < binds.size(); ++i) {
@@ -107,6 +100,33 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
   }
 
  private:
+  Status OpenAddress(const std::string& address, const std::string& database) {
+    const size_t separator = address.rfind(':');
+    uint32_t port = 0;
+    if (separator == std::string::npos || !absl::SimpleAtoi(address.substr(separator + 1), &port)) {
+      return MakeError(errors::kInvalidArgument, "host '{}' is not of the form HOST:PORT", address);
+    }
+    const std::string host(absl::StripSuffix(
+        absl::StripPrefix(std::string_view(address).substr(0, separator), "["), "]"));
+    Close();
+    mysql_ = mysql_init(nullptr);
+    const unsigned protocol = MYSQL_PROTOCOL_TCP;
+    mysql_options(mysql_, MYSQL_OPT_NONBLOCK, nullptr);
+    mysql_options(mysql_, MYSQL_OPT_PROTOCOL, &protocol);
+    mysql_options(mysql_, MYSQL_SET_CHARSET_NAME, "utf8mb4");
+    if (options_.tls_ca_path.empty()) {
+      is_open_ = Await(mysql_real_connect_start, mysql_real_connect_cont, mysql_, host.c_str(),
+                       options_.user.c_str(), options_.password.c_str(),
+                       database.empty() ? nullptr : database.c_str(), port, nullptr, 0) != nullptr;
+    } else {
+      ConnectWithTls(host, port, database);
+    }
+    if (!is_open_) return TakeError();
+    // After a TLS handshake, the library leaves the socket blocking.
+    fcntl(mysql_get_socket(mysql_), F_SETFL, O_NONBLOCK);
+    return OkStatus();
+  }
+
   // The library's TLS handshake blocks even in its non-blocking interface. On the loop, it would
   // stall all other connections, so it runs on a worker thread, which owns the handle meanwhile.
   void ConnectWithTls(const std::string& host, uint32_t port, const std::string& database) {
@@ -156,6 +176,8 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
 
   void HandleEvents(uint32_t) override { socket_event_.Notify(); }
 
+  // Returns null if the server has too many prepared statements. Like Connector/J, the connection
+  // then sends that statement as text.
   StatusOr<MYSQL_STMT*> Prepare(const char* sql) {
     if (const auto entry = statements_.find(sql); entry != statements_.end()) return entry->second;
     MYSQL_STMT* statement = mysql_stmt_init(mysql_);
@@ -163,7 +185,12 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
               std::string_view(sql).size()) != 0) {
       Status status = TakeError(statement);
       Await(mysql_stmt_close_start, mysql_stmt_close_cont, statement);
-      return status;
+      if (GetErrorCode(status).number != ER_MAX_PREPARED_STMT_COUNT_REACHED) return status;
+      static bool has_warned = false;
+      if (!std::exchange(has_warned, true)) {
+        fmt::print(stderr, "warning: some statements are sent as text: {}\n", GetMessage(status));
+      }
+      statement = nullptr;
     }
     return statements_[sql] = statement;
   }
@@ -201,7 +228,7 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     ERR_clear_error();
     const bool is_prepared = statement != nullptr;
     const unsigned number = is_prepared ? mysql_stmt_errno(statement) : mysql_errno(mysql_);
-    if (number >= CR_MIN_ERROR && number <= CR_MAX_ERROR) is_open_ = false;
+    if (IsClientError(number)) is_open_ = false;
     return MakeErrorFromText(
         ErrorCode(number, is_prepared ? mysql_stmt_sqlstate(statement) : mysql_sqlstate(mysql_)),
         is_prepared ? mysql_stmt_error(statement) : mysql_error(mysql_));
@@ -217,7 +244,9 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     if (descriptor_ >= 0) shutdown(descriptor_, SHUT_RD);
     Unwatch();
     mysql_close(std::exchange(mysql_, nullptr));
-    for (const auto& [sql, statement] : std::exchange(statements_, {})) mysql_stmt_close(statement);
+    for (const auto& [sql, statement] : std::exchange(statements_, {})) {
+ if (statement != nullptr) mysql_stmt_close(statement);
+}
     ERR_clear_error();
   }
 

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "bench/retry_policy.h"
+
 namespace twinleaf::bench {
 
 inline constexpr uint32_t kMaxInstanceCount = 256;
@@ -57,8 +59,13 @@ struct Options {
   double start_unix_time = 0;
   // If not empty, the file to which each error is appended as a line of JSON.
   std::string error_log_path;
-  // Immediate retries of an operation after a retryable error.
+  RetryMode retry_mode = RetryMode::kImmediate;
+  // For RetryMode::kImmediate.
   uint32_t retry_count = 0;
+  // An operation that has waited this long for a connection fails. Zero is no limit.
+  double pool_timeout_seconds = 0;
+  // The number of conditions in each point read that hash 16 KB on the leaf.
+  uint32_t read_cost = 0;
 };
 
 }  // namespace twinleaf::bench

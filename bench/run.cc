@@ -1,5 +1,6 @@
 // The parent process of a run: starts the workers, prints progress and reports the result.
 
+#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -59,7 +60,35 @@ Json DescribeInterval(const Totals& totals, double seconds) {
     const auto event = static_cast<Event>(i);
     (event == Event::kSoldOut ? result : result["errors"])[kEventNames[i]] = totals.GetCount(event);
   }
+  for (size_t category = 0; category < kOperationCategoryNames.size(); ++category) {
+    for (size_t i = 0; i < kOperationResultNames.size(); ++i) {
+      result["operations"][kOperationCategoryNames[category]][kOperationResultNames[i]] =
+          totals.GetCount(static_cast<OperationCategory>(category),
+                          static_cast<OperationResult>(i));
+    }
+  }
   return result;
+}
+
+// Returns the operations that succeeded and the refusals of each category that had a refusal or a
+// timeout, such as "; updates 620 of 1000, 410 refusals".
+std::string FormatGoodput(const Json& interval) {
+  std::string text;
+  for (const auto& [name, counts] : interval["operations"].items()) {
+    if (counts["refused"] == 0 && counts["timed_out"] == 0) continue;
+    text += fmt::format("; {} {} of {}, {} refusals", name, counts["succeeded"].dump(),
+                        counts["offered"].dump(), counts["refused"].dump());
+  }
+  return text;
+}
+
+void PrintOperations(const Json& report) {
+  fmt::print("{:<12}{:>12}\n", "", fmt::join(kOperationResultNames, ""));
+  for (const auto& [name, counts] : report["operations"].items()) {
+    fmt::print("{:<12}", name);
+    for (const Json& count : counts) fmt::print("{:>12}", count.dump());
+    fmt::print("\n");
+  }
 }
 
 std::string FormatErrors(const Json& interval) {
@@ -79,6 +108,7 @@ void PrintReport(const Json& report) {
     fmt::print("{:<12}{:>12.1f}{:>10.2f}{:>10.2f}{:>10.2f}\n", name, get("per_second"),
                get("p50_ms"), get("p99_ms"), get("p999_ms"));
   }
+  if (!FormatGoodput(report).empty()) PrintOperations(report);
   fmt::print("Sold-out checkouts: {}. Errors: {}.\n", report["sold_out"].dump(),
              FormatErrors(report));
 }
@@ -147,10 +177,10 @@ Status RunMarketplace(Options options) {
     // With --json a caller may leave standard error unread, so the timeline replaces these lines.
     if (options.prints_json) continue;
     fmt::print(stderr,
-               "{:4} s {:8} statements/s, p99 read {:.2f} ms, write {:.2f} ms, errors: {}\n",
+               "{:4} s {:8} statements/s, p99 read {:.2f} ms, write {:.2f} ms, errors: {}{}\n",
                second, interval["statement_count"].get<uint64_t>(),
                interval["reads"]["p99_ms"].get<double>(),
-               interval["writes"]["p99_ms"].get<double>(), FormatErrors(interval));
+               interval["writes"]["p99_ms"].get<double>(), FormatErrors(interval), FormatGoodput(interval));
   }
   control.phase = Phase::kStopping;
   const Status status = WaitForWorkers();

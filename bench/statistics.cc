@@ -22,6 +22,15 @@ void Counters::RecordEvent(Event event, uint64_t count) {
   values_[kFirstEventIndex + static_cast<size_t>(event)] += count;
 }
 
+void Counters::RecordOperation(OperationCategory category, OperationResult result) {
+  ++values_[GetOperationIndex(category, result)];
+}
+
+size_t Counters::GetOperationIndex(OperationCategory category, OperationResult result) {
+  return kFirstOperationIndex + static_cast<size_t>(category) * kOperationResultNames.size() +
+         static_cast<size_t>(result);
+}
+
 Totals::Totals(std::span<const Counters> workers) : values_(Counters::kValueCount) {
   for (const Counters& worker : workers) {
     for (size_t i = 0; i < values_.size(); ++i) values_[i] += worker.values_[i];
@@ -41,6 +50,10 @@ uint64_t Totals::GetCount(LatencyKind kind) const {
 
 uint64_t Totals::GetCount(Event event) const {
   return values_[Counters::kFirstEventIndex + static_cast<size_t>(event)];
+}
+
+uint64_t Totals::GetCount(OperationCategory category, OperationResult result) const {
+  return values_[Counters::GetOperationIndex(category, result)];
 }
 
 double Totals::GetQuantileMilliseconds(LatencyKind kind, double quantile) const {

@@ -48,6 +48,22 @@ inline constexpr std::array kEventNames = {"retryable", "outcome_unknown", "conn
                                            "other",     "wrong_answer",    "unfinished",
                                            "sold_out"};
 
+enum class OperationCategory { kPointRead, kHistory, kUpdate, kCheckout, kDashboard };
+inline constexpr std::array kOperationCategoryNames = {"point_reads", "histories", "updates", "checkouts",
+                                                       "dashboards"};
+
+// kRefused and kRetried count attempts, and the others count operations.
+enum class OperationResult {
+  kOffered,
+  kSucceeded,  // Includes sold-out checkouts.
+  kFailed,
+  kTimedOut,  // While it waited for a connection.
+  kRefused,   // With an overload error.
+  kRetried,
+};
+inline constexpr std::array kOperationResultNames = {"offered",   "succeeded", "failed",
+                                                     "timed_out", "refused",   "retried"};
+
 // Bucket `i` holds latencies up to 1.02 to the power of `i` microseconds.
 inline constexpr size_t kBucketCount = 1024;
 
@@ -56,12 +72,17 @@ class Counters {
  public:
   void RecordLatency(LatencyKind kind, Duration latency);
   void RecordEvent(Event event, uint64_t count = 1);
+  void RecordOperation(OperationCategory category, OperationResult result);
 
  private:
   friend class Totals;
 
   static constexpr size_t kFirstEventIndex = kLatencyKindNames.size() * kBucketCount;
-  static constexpr size_t kValueCount = kFirstEventIndex + kEventNames.size();
+  static constexpr size_t kFirstOperationIndex = kFirstEventIndex + kEventNames.size();
+  static constexpr size_t kValueCount =
+      kFirstOperationIndex + kOperationCategoryNames.size() * kOperationResultNames.size();
+
+  static size_t GetOperationIndex(OperationCategory category, OperationResult result);
 
   std::array<std::atomic<uint64_t>, kValueCount> values_;
 };
@@ -74,6 +95,7 @@ class Totals {
 
   uint64_t GetCount(LatencyKind kind) const;
   uint64_t GetCount(Event event) const;
+  uint64_t GetCount(OperationCategory category, OperationResult result) const;
   // Returns the upper bound of the bucket that holds the quantile, or zero without samples.
   double GetQuantileMilliseconds(LatencyKind kind, double quantile) const;
 

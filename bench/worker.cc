@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <ctime>
-#include <deque>
-#include <memory>
-#include <vector>
 
+#include "bench/connection_pool.h"
 #include "bench/fibers.h"
 #include "io/fiber.h"
 
@@ -15,103 +13,14 @@ namespace {
 using std::chrono::milliseconds;
 using Phase = SharedState::Phase;
 
-constexpr size_t kConcurrentConnectCount = 32;
 constexpr size_t kDashboardConnectionCount = 4;
 constexpr Duration kPollPeriod = milliseconds(5);
-constexpr Duration kReconnectDelay = milliseconds(100);
 // Queued operations may start, and running ones finish, for this long after the run.
 constexpr Duration kQueueDrainTimeout = std::chrono::seconds(1);
 constexpr Duration kDrainTimeout = std::chrono::seconds(30);
 // Beyond these, the results describe the load generator rather than the server.
 constexpr double kMaxCpuShare = 0.85;
 constexpr double kMaxQueuedShare = 0.1;
-
-// Connections that serve one queue of operations. A fiber exists only while a connection is busy.
-class ConnectionPool {
- public:
-  ConnectionPool(const Options& options, const io::Environment& environment, Workload* workload)
-      : options_(options),
-        environment_(environment),
-        workload_(workload),
-        fibers_(environment.loop) {}
-
-  // Opens `count` connections to the hosts in turn, from the host `first_host_index` on.
-  Status Connect(size_t count, size_t first_host_index) {
-    next_host_index_ = first_host_index;
-    return RunConcurrently(environment_.loop, kConcurrentConnectCount, [&](size_t) {
-      while (connections_.size() < count) {
-        SqlConnection* connection =
-            connections_.emplace_back(CreateConnection(options_, environment_)).get();
-        TL_RETURN_IF_ERROR(OpenConnection(*connection, options_.hosts));
-        idle_connections_.push_back(connection);
-      }
-      return OkStatus();
-    });
-  }
-
-  // Uses the connection that has been idle longest, so that all connections carry traffic.
-  void Submit(const Workload::Operation& operation) {
-    queue_.push_back(operation);
-    ++submitted_count_;
-    if (idle_connections_.empty()) {
-      ++queued_count_;
-    } else {
-      StartIdleConnection();
-    }
-  }
-
-  // Keeps every connection busy until StopAccepting().
-  void StartClosedLoop() {
-    is_closed_loop_ = true;
-    while (!idle_connections_.empty()) StartIdleConnection();
-  }
-
-  void StopAccepting() { is_closed_loop_ = false; }
-  size_t DropQueue() { return std::exchange(queue_, {}).size(); }
-  size_t GetBusyCount() const { return fibers_.size(); }
-  // The share of the submitted operations that found no idle connection.
-  double GetQueuedShare() const { return queued_count_ / std::max<double>(submitted_count_, 1); }
-
- private:
-  Status OpenConnection(SqlConnection& connection, const std::vector<std::string>& hosts) {
-    return connection.Open(hosts[next_host_index_++ % hosts.size()], options_.database);
-  }
-
-  void StartIdleConnection() {
-    SqlConnection* connection = idle_connections_.front();
-    idle_connections_.pop_front();
-    fibers_.Start([this, connection] {
-      while (is_closed_loop_ || !queue_.empty()) RunNextOperation(*connection);
-      idle_connections_.push_back(connection);
-    });
-  }
-
-  void RunNextOperation(SqlConnection& connection) {
-    if (!connection.IsOpen()) {
-      const auto& hosts =
-          options_.reconnect_hosts.empty() ? options_.hosts : options_.reconnect_hosts;
-      if (!OpenConnection(connection, hosts).ok()) io::SleepFiber(kReconnectDelay);
-    } else if (is_closed_loop_) {
-      workload_->Run(connection, workload_->DrawOperation(environment_.clock->GetMonotonicTime()));
-    } else {
-      const Workload::Operation operation = queue_.front();
-      queue_.pop_front();
-      workload_->Run(connection, operation);
-    }
-  }
-
-  const Options& options_;
-  const io::Environment environment_;
-  Workload* workload_;
-  std::vector<std::unique_ptr<SqlConnection>> connections_;
-  std::deque<SqlConnection*> idle_connections_;
-  std::deque<Workload::Operation> queue_;
-  size_t next_host_index_ = 0;
-  uint64_t submitted_count_ = 0;
-  uint64_t queued_count_ = 0;
-  bool is_closed_loop_ = false;
-  io::FiberGroup fibers_;
-};
 
 class Worker {
  public:
@@ -123,8 +32,8 @@ class Worker {
         counters_(shared.counters[index]),
         clock_(*environment.clock),
         workload_(options, index, environment.clock, &keys, shared.histories, &counters_),
-        pool_(options, environment, &workload_),
-        dashboard_pool_(options, environment, &workload_) {}
+        pool_(options, environment, &workload_, &counters_),
+        dashboard_pool_(options, environment, &workload_, &counters_) {}
 
   Status Run() {
     const uint32_t process_count = options_.process_count;
@@ -159,6 +68,8 @@ class Worker {
     if (options_.rate == 0) pool_.StartClosedLoop();
     while (control_.phase == Phase::kRunning) {
       const MonotonicTime now = clock_.GetMonotonicTime();
+      pool_.AdvanceTime(now);
+      dashboard_pool_.AdvanceTime(now);
       while (operation_time <= now) {
         pool_.Submit(workload_.DrawOperation(operation_time));
         operation_time +=
@@ -170,7 +81,8 @@ class Worker {
       io::SleepFiber(std::min({operation_time, dashboard_time, now + kPollPeriod}) -
                      clock_.GetMonotonicTime());
     }
-    pool_.StopAccepting();
+    pool_.Stop();
+    dashboard_pool_.Stop();
     const std::chrono::duration<double> elapsed = clock_.GetMonotonicTime() - start_time;
     WarnIfBottleneck(static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC /
                      elapsed.count());

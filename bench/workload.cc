@@ -58,7 +58,23 @@ Outcome GetOutcome(const SqlConnection& connection, const Status& status) {
   return is_unknown ? Outcome::kUnknown : Outcome::kRefused;
 }
 
+// The conditions are true, and differ so that no server evaluates them only once.
+std::string FormatCostlyConditions(std::string_view column, uint32_t count) {
+  std::string conditions;
+  for (uint32_t index = 0; index < count; ++index) {
+    conditions += fmt::format(" AND MD5(REPEAT(MD5(CONCAT({}, {})), 500)) <> ''", column, index);
+  }
+  return conditions;
+}
+
 }  // namespace
+
+OperationCategory Workload::Operation::GetCategory() const {
+  if (kind < Kind::kOrderHistory) return OperationCategory::kPointRead;
+  if (kind == Kind::kOrderHistory) return OperationCategory::kHistory;
+  if (kind >= Kind::kCategoryDashboard) return OperationCategory::kDashboard;
+  return kind == Kind::kCheckout ? OperationCategory::kCheckout : OperationCategory::kUpdate;
+}
 
 ZipfKeys::ZipfKeys(int64_t count, double exponent) : count_(count) {
   std::vector<double> weights(count);
@@ -81,6 +97,13 @@ Workload::Workload(const Options& options, uint32_t worker_index, const io::Cloc
       keys_(keys),
       histories_(histories),
       counters_(counters),
+      customer_read_sql_("SELECT name, email FROM customers WHERE customer_id = ?" +
+                         FormatCostlyConditions("name", options.read_cost)),
+      item_read_sql_("SELECT title, price, stock FROM inventory WHERE item_id = ?" +
+                     FormatCostlyConditions("title", options.read_cost)),
+      order_read_sql_(
+          "SELECT status, revision, total FROM orders WHERE customer_id = ? AND order_id = ?" +
+          FormatCostlyConditions("status", options.read_cost)),
       random_(options.seed * kMaxInstanceCount * kMaxProcessCount + worker_index_),
       kinds_(kWeights.begin(), kWeights.end()) {}
 
@@ -125,16 +148,14 @@ Workload::Operation Workload::DrawDashboard(MonotonicTime scheduled_time) {
   return {.kind = kKinds[dashboard_count_++ % kKinds.size()], .scheduled_time = scheduled_time};
 }
 
-void Workload::Run(SqlConnection& connection, const Operation& operation) {
-  for (uint32_t retry_index = 0; retry_index <= options_.retry_count; ++retry_index) {
-    Attempt attempt{connection, operation.scheduled_time};
-    const Status status = options_.reads_in_transactions && operation.kind <= Kind::kOrderHistory
-                              ? RunAttemptInTransaction(attempt, operation)
-                              : RunAttempt(attempt, operation);
-    if (status.ok()) return;
-    RecordFailure(attempt, operation, status);
-    if (!HasErrorCode(status, errors::kRetryable)) return;
-  }
+Status Workload::Run(SqlConnection& connection, const Operation& operation) {
+  Attempt attempt{connection, operation.scheduled_time};
+  Status status =
+      options_.reads_in_transactions && operation.kind <= Kind::kOrderHistory
+          ? RunAttemptInTransaction(attempt, operation)
+          : RunAttempt(attempt, operation);
+  if (!status.ok()) RecordFailure(attempt, operation, status);
+  return HasErrorCode(status, kSoldOut) ? OkStatus() : status;
 }
 
 Status Workload::RunAttemptInTransaction(Attempt& attempt, const Operation& operation) {
@@ -182,7 +203,7 @@ Status Workload::ReadCustomer(Attempt& attempt, const Operation& operation) {
   const int64_t id = operation.customer_id;
   TL_ASSIGN_OR_RETURN(const QueryResult result,
                       Execute(attempt, LatencyKind::kRead,
-                              "SELECT name, email FROM customers WHERE customer_id = ?", {id}));
+                              customer_read_sql_.c_str(), {id}));
   const auto& rows = result.rows;
   return CheckAnswer(rows.size() == 1 && rows[0][0] == Dataset::GetCustomerName(id) &&
                          rows[0][1] == Dataset::GetCustomerEmail(id),
@@ -193,7 +214,7 @@ Status Workload::ReadItem(Attempt& attempt, const Operation& operation) {
   const int64_t id = operation.item_id;
   TL_ASSIGN_OR_RETURN(const QueryResult result,
                       Execute(attempt, LatencyKind::kRead,
-                              "SELECT title, price, stock FROM inventory WHERE item_id = ?", {id}));
+                              item_read_sql_.c_str(), {id}));
   const auto& rows = result.rows;
   return CheckAnswer(
       rows.size() == 1 && rows[0][0] == Dataset::GetItemTitle(id) &&
@@ -210,7 +231,7 @@ Status Workload::ReadOrder(Attempt& attempt, const Operation& operation) {
   TL_ASSIGN_OR_RETURN(
       const QueryResult result,
       Execute(attempt, LatencyKind::kRead,
-              "SELECT status, revision, total FROM orders WHERE customer_id = ? AND order_id = ?",
+              order_read_sql_.c_str(),
               {id, order_id}));
   const auto& rows = result.rows;
   return CheckAnswer(rows.size() == 1 && ParseInteger(rows[0][1]) >= min_revision &&
@@ -404,7 +425,7 @@ void Workload::RecordFailure(const Attempt& attempt, const Operation& operation,
     const nlohmann::json entry = {
         {"unix_time", Seconds(clock_->GetWallTime().time_since_epoch()).count()},
         {"latency_seconds", Seconds(clock_->GetMonotonicTime() - attempt.start_time).count()},
-        {"is_dashboard", operation.kind >= Kind::kCategoryDashboard},
+        {"is_dashboard", operation.GetCategory() == OperationCategory::kDashboard},
         {"number", code.number},
         {"message", std::string(GetMessage(status))}};
     error_log_ << entry.dump() << '\n' << std::flush;

@@ -65,6 +65,8 @@ class Workload {
   };
 
   struct Operation {
+    OperationCategory GetCategory() const;
+
     Kind kind;
     // Latency counts from here.
     MonotonicTime scheduled_time;
@@ -86,8 +88,9 @@ class Workload {
   Operation DrawOperation(MonotonicTime scheduled_time);
   Operation DrawDashboard(MonotonicTime scheduled_time);
 
-  // Leaves `connection` outside a transaction, or closed.
-  void Run(SqlConnection& connection, const Operation& operation);
+  // Makes one attempt, and leaves `connection` outside a transaction, or closed. A sold-out
+  // checkout is no error.
+  Status Run(SqlConnection& connection, const Operation& operation);
 
   std::mt19937_64& random() { return random_; }
   const Ledger& ledger() const { return ledger_; }
@@ -130,6 +133,9 @@ class Workload {
   KeyDistributions* keys_;
   std::span<CustomerHistory> histories_;
   Counters* counters_;
+  const std::string customer_read_sql_;
+  const std::string item_read_sql_;
+  const std::string order_read_sql_;
   std::mt19937_64 random_;
   std::discrete_distribution<int> kinds_;
   Ledger ledger_;
