@@ -78,6 +78,7 @@ class SimulatedNode {
   NodeOptions& options() { return options_; }
 
   // These require a running node. The client is on the agent's loop.
+  Duration GetCpuTime() const { return process_->GetCpuTime(); }
   topology::ControlClient& control() { return *control_; }
   topology::ClusterMapPointer GetMap() const { return agent_->GetMap(); }
   aggregator::AggregatorServer& server() { return *node_->server(); }

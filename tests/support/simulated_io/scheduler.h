@@ -19,8 +19,8 @@ class Scheduler {
  public:
   explicit Scheduler(uint64_t seed) : random_(seed) {}
 
-  // The time since the start of the run.
-  Duration now() const { return now_; }
+  // The time since the start of the run, including the thread time of the current event.
+  Duration now() const { return now_ + thread_time_; }
   std::mt19937_64& random() { return random_; }
 
   // Returns a uniformly random duration from `minimum` to `maximum`.
@@ -30,7 +30,7 @@ class Scheduler {
 
   // Runs `task` after `delay`, outside every process. Events of equal time run in order.
   void Schedule(Duration delay, Task task) {
-    events_.emplace(std::pair(now_ + delay, ++event_count_), std::move(task));
+    events_.emplace(std::pair(now() + delay, ++event_count_), std::move(task));
   }
 
   // Runs events until `condition`, which is tested after each, holds or `timeout` has passed.
@@ -46,6 +46,7 @@ class Scheduler {
       now_ = std::max(now_, event.key().first);
       clock_read_count_ = 0;
       event.mapped()();
+      thread_time_ = {};
     }
     return true;
   }
@@ -61,6 +62,17 @@ class Scheduler {
     if (++clock_read_count_ > kFreeClockReadCount) now_ += computation_cost_;
   }
 
+  // Advances now() for the rest of the current event only, since other threads run meanwhile.
+  void AddThreadTime(Duration duration) { thread_time_ += duration; }
+  Duration thread_time() const { return thread_time_; }
+
+  // Runs `effect`, which other threads can observe, once they have reached now(). That is inside
+  // this call if the current event has no thread time.
+  template <typename Effect>
+  void Publish(Effect effect) {
+    thread_time_ == Duration::zero() ? effect() : Schedule({}, std::move(effect));
+  }
+
   // Equal for two runs of one seed, which makes it a cheap test of determinism.
   uint64_t event_count() const { return event_count_; }
 
@@ -68,6 +80,7 @@ class Scheduler {
   static constexpr int kFreeClockReadCount = 8;
 
   Duration now_{};
+  Duration thread_time_{};
   Duration computation_cost_{};
   int clock_read_count_ = 0;  // In the current event.
   std::mt19937_64 random_;

@@ -18,7 +18,10 @@ constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365);
 
 void SimulatedLoop::Post(Task task) {
   tasks_.emplace(++last_id_, std::move(task));
-  MarkDue(last_id_);
+  if (is_running_) return MarkDue(last_id_);
+  scheduler_->Publish([self = weak_factory_.GetPointer(), id = last_id_] {
+    if (self) self->MarkDue(id);
+  });
 }
 
 io::EventLoop::TimerId SimulatedLoop::StartTimer(Duration delay, Task task) {
@@ -65,6 +68,12 @@ void SimulatedLoop::ScheduleIteration() {
 }
 
 void SimulatedLoop::RunIteration() {
+  if (const Duration busy_time = iteration_end_time_ - scheduler_->now();
+      busy_time > Duration::zero()) {
+    return scheduler_->Schedule(busy_time, [self = weak_factory_.GetPointer()] {
+      if (self) self->RunIteration();
+    });
+  }
   is_iteration_scheduled_ = false;
   if (is_paused_ || is_halted_) return;
   is_running_ = true;
@@ -76,7 +85,10 @@ void SimulatedLoop::RunIteration() {
     }
     FinishIteration(is_idle);
   };
+  const ServiceTimeScope scope(scheduler_, service_times_ ? *service_times_ : ServiceTimes{});
   has_bounded_turns_ ? RunBoundedTurn(run_tasks) : run_tasks();
+  cpu_time_ += scheduler_->thread_time();
+  iteration_end_time_ = scheduler_->now();
   is_running_ = false;
   if (HasScheduledWork()) ScheduleIteration();
 }

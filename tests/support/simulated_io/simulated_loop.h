@@ -10,15 +10,20 @@
 #include "base/weak_pointer.h"
 #include "io/phased_loop.h"
 #include "tests/support/simulated_io/scheduler.h"
+#include "tests/support/simulated_io/service_times.h"
 
 namespace twinleaf::simulated_io {
 
 // An event loop whose iterations are events of a Scheduler.
 class SimulatedLoop final : public io::PhasedLoop {
  public:
-  // With `has_bounded_turns`, each iteration runs in RunBoundedTurn().
-  SimulatedLoop(Scheduler* scheduler, const io::Clock* clock, bool has_bounded_turns = false)
-      : PhasedLoop(clock), scheduler_(scheduler), has_bounded_turns_(has_bounded_turns) {}
+  // With `has_bounded_turns`, each iteration runs in RunBoundedTurn(). Without `service_times`,
+  // which must outlive the loop, work takes no time.
+  SimulatedLoop(Scheduler* scheduler, const io::Clock* clock, bool has_bounded_turns = false,
+                         const ServiceTimes* service_times = nullptr)
+      : PhasedLoop(clock), scheduler_(scheduler),
+        has_bounded_turns_(has_bounded_turns),
+        service_times_(service_times) {}
   ~SimulatedLoop() override { DropTasks(); }
 
   void Post(Task task) override;
@@ -34,6 +39,8 @@ class SimulatedLoop final : public io::PhasedLoop {
   void DropTasks();
 
   bool is_halted() const { return is_halted_; }
+  // The sum of the service times of the finished iterations.
+  Duration cpu_time() const { return cpu_time_; }
 
  private:
   void HandleFirstPhaseTask() override;
@@ -43,6 +50,9 @@ class SimulatedLoop final : public io::PhasedLoop {
 
   Scheduler* scheduler_;
   const bool has_bounded_turns_;
+  const ServiceTimes* service_times_;
+  Duration cpu_time_{};
+  Duration iteration_end_time_{};
   io::DelayAllowance delay_allowance_;
   absl::btree_map<TimerId, Task> tasks_;
   std::vector<TimerId> due_ids_;

@@ -13,16 +13,24 @@ constexpr size_t kWindowSize = size_t{256} << 10;
 
 std::string GetHost(const std::string& address) { return address.substr(0, address.rfind(':')); }
 
+void ChargeMessages(size_t message_count, size_t byte_count) {
+  ChargeServiceTime(&ServiceTimes::message, message_count);
+  ChargeServiceTime(&ServiceTimes::byte, byte_count);
+}
+
 }  // namespace
 
 // One direction of a connection.
 struct Fabric::Pipe {
-  size_t GetUnreadSize() const { return in_flight.size() + arrived.size(); }
+  size_t GetUnreadSize() const { return unpublished_size + in_flight.size() + arrived.size(); }
 
   std::string source_host;
   std::string target_host;
+  size_t unpublished_size = 0;  // Sent by a thread whose time is ahead.
   std::string in_flight;
   std::string arrived;
+  size_t in_flight_message_count = 0;
+  size_t arrived_message_count = 0;
   bool is_closed_by_writer = false;
   bool has_close_arrived = false;
   bool is_scheduled = false;
@@ -40,8 +48,10 @@ class Fabric::PipeSocket final : public io::Socket {
   PipeSocket(Fabric* owner, std::shared_ptr<Pipe> input_pipe, std::shared_ptr<Pipe> output_pipe)
       : fabric(owner), input(std::move(input_pipe)), output(std::move(output_pipe)) {}
   ~PipeSocket() override {
-    output->is_closed_by_writer = true;
-    fabric->ScheduleTransmission(output);
+    fabric->scheduler_->Publish([owner = fabric, pipe = output] {
+      pipe->is_closed_by_writer = true;
+      owner->ScheduleTransmission(pipe);
+    });
   }
 
   Fabric* fabric;
@@ -69,7 +79,9 @@ class Fabric::PipeStream final : public io::BufferedStream {
     return std::move(socket_);
   }
 
+  // Each call counts as one message.
   std::string& GetOutputBuffer() override {
+    ++output_message_count_;
     if (!std::exchange(is_send_scheduled_, true)) {
       loop_->DeferSend(BindWeakly<PipeStream, &PipeStream::SendOutput>());
     }
@@ -99,6 +111,7 @@ class Fabric::PipeStream final : public io::BufferedStream {
     const std::shared_ptr<Pipe> pipe = socket_->input;
     if (is_accepting_input() && !pipe->arrived.empty()) {
       const std::string input = std::exchange(pipe->arrived, {});
+      ChargeMessages(std::exchange(pipe->arrived_message_count, 0), input.size());
       if (pipe->writer != nullptr) pipe->writer->NotifyWritable();
       if (!DeliverInput(input)) return;
     }
@@ -112,10 +125,16 @@ class Fabric::PipeStream final : public io::BufferedStream {
     if (output_.empty()) return;
     if (output_.size() > kDrainReportSize) is_drain_awaited_ = true;
     if (SendFilter& filter = socket_->fabric->send_filter_) filter(output_);
-    Pipe& pipe = *socket_->output;
-    if (!pipe.is_closed_by_writer) pipe.in_flight.append(output_);
-    output_.clear();
-    socket_->fabric->ScheduleTransmission(socket_->output);
+    const size_t message_count = std::exchange(output_message_count_, 0);
+    ChargeMessages(message_count, output_.size());
+    socket_->output->unpublished_size += output_.size();
+    socket_->fabric->scheduler_->Publish([fabric = socket_->fabric, pipe = socket_->output,
+                                          bytes = std::exchange(output_, {}), message_count] {
+      pipe->unpublished_size -= bytes.size();
+      if (!pipe->is_closed_by_writer) pipe->in_flight.append(bytes);
+      pipe->in_flight_message_count += message_count;
+      fabric->ScheduleTransmission(pipe);
+    });
     if (GetPendingOutputSize() > 0) is_drain_awaited_ = true;
     NotifyWritable();
   }
@@ -123,6 +142,7 @@ class Fabric::PipeStream final : public io::BufferedStream {
   SimulatedLoop* loop_;
   std::unique_ptr<PipeSocket> socket_;
   std::string output_;
+  size_t output_message_count_ = 0;
   bool is_send_scheduled_ = false;
   bool is_drain_awaited_ = false;
 };
@@ -289,6 +309,7 @@ void Fabric::Transmit(const std::shared_ptr<Pipe>& pipe) {
   if (is_connecting) Establish(pipe);
   transmitted_sizes_[pipe->source_host] += pipe->in_flight.size();
   pipe->arrived.append(std::exchange(pipe->in_flight, {}));
+  pipe->arrived_message_count += std::exchange(pipe->in_flight_message_count, 0);
   pipe->has_close_arrived = pipe->is_closed_by_writer;
   if (pipe->reader != nullptr) pipe->reader->NotifyReadable();
 }

@@ -41,7 +41,7 @@ void Host::SetClockRate(double rate) {
 
 struct Process::Loop {
   explicit Loop(Host& host, bool has_bounded_turns = false)
-      : loop(host.scheduler_, &host, has_bounded_turns),
+      : loop(host.scheduler_, &host, has_bounded_turns, &host.service_times_),
         network(host.fabric_->CreateNetwork(host.name_, &loop)),
         random(host.scheduler_->random()()) {}
 
@@ -82,6 +82,12 @@ void Process::LosePower() {
   Kill();
   host_->fabric_->SetPowered(host_->name_, false);
   host_->disk_.LosePower();
+}
+
+Duration Process::GetCpuTime() const {
+  Duration cpu_time{};
+  for (const auto& entry : loops_) cpu_time += entry->loop.cpu_time();
+  return cpu_time;
 }
 
 void Process::Submit(Task task) {

@@ -36,6 +36,9 @@ class Host final : public io::Clock {
   void SetClockRate(double rate);
   void ShiftWallClock(Duration offset) { wall_clock_offset_ += offset; }
 
+  // Applies to all threads of the host, from their next iteration on. By default work takes no time.
+  void SetServiceTimes(const ServiceTimes& service_times) { service_times_ = service_times; }
+
   const std::string& name() const { return name_; }
   SimulatedDisk& disk() { return disk_; }
 
@@ -46,6 +49,7 @@ class Host final : public io::Clock {
   Fabric* fabric_;
   std::string name_;
   SimulatedDisk disk_;
+  ServiceTimes service_times_;
   // The boot clock read `clock_base_` at the true time `rate_change_time_`.
   MonotonicTime clock_base_;
   Duration rate_change_time_{};
@@ -72,6 +76,9 @@ class Process final : public io::Runtime, private io::WorkerPool {
 
   // Like Kill(), but unsynced writes may be lost and peers notice nothing until the next process.
   void LosePower();
+
+  // Returns the service time that all threads have used.
+  Duration GetCpuTime() const;
 
   // Not OK after Terminate(). The owner then calls Kill() and destroys the node.
   const Status& termination_reason() const { return termination_reason_; }

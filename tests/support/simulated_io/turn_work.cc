@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "tests/support/simulated_io/service_times.h"
 
 namespace twinleaf::simulated_io {
 namespace {
@@ -30,7 +31,11 @@ void RunBoundedTurn(absl::FunctionRef<void()> run) {
 
 TurnWork TakeMaxTurnWork() { return std::exchange(max_work, {}); }
 
-void CountRowWork(size_t byte_count) { current_work.unit_count += 1 + byte_count / kBytesPerUnit; }
+void CountRowWork(size_t byte_count) {
+  current_work.unit_count += 1 + byte_count / kBytesPerUnit;
+  ChargeServiceTime(&ServiceTimes::row);
+  ChargeServiceTime(&ServiceTimes::byte, byte_count);
+}
 
 void CountBlockingRead() {
   ++current_work.blocking_read_count;
