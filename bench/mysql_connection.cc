@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 #include <errmsg.h>
 #include <fcntl.h>
 #include <mysql.h>
@@ -106,8 +105,8 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     if (separator == std::string::npos || !absl::SimpleAtoi(address.substr(separator + 1), &port)) {
       return MakeError(errors::kInvalidArgument, "host '{}' is not of the form HOST:PORT", address);
     }
-    const std::string host(absl::StripSuffix(
-        absl::StripPrefix(std::string_view(address).substr(0, separator), "["), "]"));
+    std::string host = address.substr(0, separator);
+    if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
     Close();
     mysql_ = mysql_init(nullptr);
     const unsigned protocol = MYSQL_PROTOCOL_TCP;
@@ -245,8 +244,8 @@ class MysqlConnection final : public SqlConnection, private io::EpollLoop::Watch
     Unwatch();
     mysql_close(std::exchange(mysql_, nullptr));
     for (const auto& [sql, statement] : std::exchange(statements_, {})) {
- if (statement != nullptr) mysql_stmt_close(statement);
-}
+      if (statement != nullptr) mysql_stmt_close(statement);
+    }
     ERR_clear_error();
   }
 

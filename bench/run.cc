@@ -176,11 +176,11 @@ Status RunMarketplace(Options options) {
     if (second == options.warmup_seconds) after_warmup = current;
     // With --json a caller may leave standard error unread, so the timeline replaces these lines.
     if (options.prints_json) continue;
-    fmt::print(stderr,
-               "{:4} s {:8} statements/s, p99 read {:.2f} ms, write {:.2f} ms, errors: {}{}\n",
-               second, interval["statement_count"].get<uint64_t>(),
-               interval["reads"]["p99_ms"].get<double>(),
-               interval["writes"]["p99_ms"].get<double>(), FormatErrors(interval), FormatGoodput(interval));
+    fmt::print(
+        stderr, "{:4} s {:8} statements/s, p99 read {:.2f} ms, write {:.2f} ms, errors: {}{}\n",
+        second, interval["statement_count"].get<uint64_t>(),
+        interval["reads"]["p99_ms"].get<double>(), interval["writes"]["p99_ms"].get<double>(),
+        FormatErrors(interval), FormatGoodput(interval));
   }
   control.phase = Phase::kStopping;
   const Status status = WaitForWorkers();

@@ -49,8 +49,8 @@ inline constexpr std::array kEventNames = {"retryable", "outcome_unknown", "conn
                                            "sold_out"};
 
 enum class OperationCategory { kPointRead, kHistory, kUpdate, kCheckout, kDashboard };
-inline constexpr std::array kOperationCategoryNames = {"point_reads", "histories", "updates", "checkouts",
-                                                       "dashboards"};
+inline constexpr std::array kOperationCategoryNames = {"point_reads", "histories", "updates",
+                                                       "checkouts", "dashboards"};
 
 // kRefused and kRetried count attempts, and the others count operations.
 enum class OperationResult {

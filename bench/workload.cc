@@ -150,10 +150,9 @@ Workload::Operation Workload::DrawDashboard(MonotonicTime scheduled_time) {
 
 Status Workload::Run(SqlConnection& connection, const Operation& operation) {
   Attempt attempt{connection, operation.scheduled_time};
-  Status status =
-      options_.reads_in_transactions && operation.kind <= Kind::kOrderHistory
-          ? RunAttemptInTransaction(attempt, operation)
-          : RunAttempt(attempt, operation);
+  Status status = options_.reads_in_transactions && operation.kind <= Kind::kOrderHistory
+                      ? RunAttemptInTransaction(attempt, operation)
+                      : RunAttempt(attempt, operation);
   if (!status.ok()) RecordFailure(attempt, operation, status);
   return HasErrorCode(status, kSoldOut) ? OkStatus() : status;
 }
@@ -202,8 +201,7 @@ Status Workload::RunAttempt(Attempt& attempt, const Operation& operation) {
 Status Workload::ReadCustomer(Attempt& attempt, const Operation& operation) {
   const int64_t id = operation.customer_id;
   TL_ASSIGN_OR_RETURN(const QueryResult result,
-                      Execute(attempt, LatencyKind::kRead,
-                              customer_read_sql_.c_str(), {id}));
+                      Execute(attempt, LatencyKind::kRead, customer_read_sql_.c_str(), {id}));
   const auto& rows = result.rows;
   return CheckAnswer(rows.size() == 1 && rows[0][0] == Dataset::GetCustomerName(id) &&
                          rows[0][1] == Dataset::GetCustomerEmail(id),
@@ -213,8 +211,7 @@ Status Workload::ReadCustomer(Attempt& attempt, const Operation& operation) {
 Status Workload::ReadItem(Attempt& attempt, const Operation& operation) {
   const int64_t id = operation.item_id;
   TL_ASSIGN_OR_RETURN(const QueryResult result,
-                      Execute(attempt, LatencyKind::kRead,
-                              item_read_sql_.c_str(), {id}));
+                      Execute(attempt, LatencyKind::kRead, item_read_sql_.c_str(), {id}));
   const auto& rows = result.rows;
   return CheckAnswer(
       rows.size() == 1 && rows[0][0] == Dataset::GetItemTitle(id) &&
@@ -228,11 +225,8 @@ Status Workload::ReadOrder(Attempt& attempt, const Operation& operation) {
   const int64_t id = operation.customer_id;
   const int64_t order_id = operation.small_number;
   const int64_t min_revision = histories_[id].status_update_counts[order_id - 1];
-  TL_ASSIGN_OR_RETURN(
-      const QueryResult result,
-      Execute(attempt, LatencyKind::kRead,
-              order_read_sql_.c_str(),
-              {id, order_id}));
+  TL_ASSIGN_OR_RETURN(const QueryResult result, Execute(attempt, LatencyKind::kRead,
+                                                        order_read_sql_.c_str(), {id, order_id}));
   const auto& rows = result.rows;
   return CheckAnswer(rows.size() == 1 && ParseInteger(rows[0][1]) >= min_revision &&
                          rows[0][2] == FormatCents(dataset_.GetInitialOrderCents(id, order_id)),

@@ -12,7 +12,7 @@ import pytest
 from pymysql.constants import CLIENT
 
 from bench.separate_machines.machine import create_credentials
-from tests.cluster.harness import TWINLEAF_BENCH, Marketplace, query, wait_until
+from tests.cluster.harness import TWINLEAF_BENCH, Marketplace, query, run_program, wait_until
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=60", "--duration=600")
 
@@ -129,3 +129,42 @@ def test_stalled_tls_handshake_delays_no_other_connection(tmp_path):
             # The request for TLS has 36 bytes. A handshake record follows, and gets no answer.
             with connection.makefile("rb") as stream:
                 assert stream.read(37)[36:] == b"\x16"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="creating a mount namespace needs root")
+def test_second_address_of_a_host_name_is_used(cluster, tmp_path):
+    (tmp_path / "hosts").write_text("::1 two-addresses\n127.0.0.1 two-addresses\n")
+    run_program(
+        *("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"'),
+        *(tmp_path / "hosts", TWINLEAF_BENCH, "marketplace", "load", f"--ledger={tmp_path}/ledger"),
+        f"--hosts=two-addresses:{cluster.mysql_ports[0]}",
+        timeout_seconds=30,
+    )
+
+
+def test_statements_beyond_the_prepared_limit_are_sent_as_text(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2)
+    cluster.relaunch_node("aggregator-0", ["--max-prepared-statements=5"])
+    marketplace = Marketplace(cluster)
+    marketplace.load()
+    assert_only_retryable_errors(marketplace.run("--duration=1", "--connections=4"))
+    marketplace.verify()
+
+
+@pytest.mark.parametrize("policy", ["budget", "all"])
+def test_retries_hide_a_failover(start_cluster, policy):
+    cluster = start_cluster(leaves=2)
+    marketplace = Marketplace(cluster)
+    marketplace.load()
+    run = marketplace.start_run(
+        "--rate=200", "--connections=400", "--duration=600", f"--retry-policy={policy}"
+    )
+    cluster.signal_node("leaf-1", signal.SIGSTOP)
+    wait_for_promotion(cluster, "leaf-1")
+    time.sleep(2)
+    counts = marketplace.finish_run(run, interrupt=True)["operations"]["point_reads"]
+    cluster.signal_node("leaf-1", signal.SIGCONT)
+    assert counts["retried"] > 0
+    assert counts["succeeded"] + counts["failed"] == counts["offered"]
+    assert counts["failed"] <= counts["refused"]
+    marketplace.verify()

@@ -20,8 +20,9 @@ class SimulatedLoop final : public io::PhasedLoop {
   // With `has_bounded_turns`, each iteration runs in RunBoundedTurn(). Without `service_times`,
   // which must outlive the loop, work takes no time.
   SimulatedLoop(Scheduler* scheduler, const io::Clock* clock, bool has_bounded_turns = false,
-                         const ServiceTimes* service_times = nullptr)
-      : PhasedLoop(clock), scheduler_(scheduler),
+                const ServiceTimes* service_times = nullptr)
+      : PhasedLoop(clock),
+        scheduler_(scheduler),
         has_bounded_turns_(has_bounded_turns),
         service_times_(service_times) {}
   ~SimulatedLoop() override { DropTasks(); }

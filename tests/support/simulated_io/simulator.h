@@ -36,7 +36,8 @@ class Host final : public io::Clock {
   void SetClockRate(double rate);
   void ShiftWallClock(Duration offset) { wall_clock_offset_ += offset; }
 
-  // Applies to all threads of the host, from their next iteration on. By default work takes no time.
+  // Applies to all threads of the host, from their next iteration on. By default work takes no
+  // time.
   void SetServiceTimes(const ServiceTimes& service_times) { service_times_ = service_times; }
 
   const std::string& name() const { return name_; }
