@@ -50,6 +50,13 @@ int CountSoleCopies(const ClusterState& state, NodeId leaf_id) {
   }));
 }
 
+bool HasOnlyInSyncCopy(const ClusterState& state, NodeId leaf_id) {
+  return std::ranges::any_of(state.partitions(), [&](const topology::Partition& partition) {
+    return partition.primary_node_id() == leaf_id &&
+           std::ranges::count_if(partition.copies(), &topology::Copy::in_sync) == 1;
+  });
+}
+
 }  // namespace
 
 void FailureDetector::RecordHeartbeat(const Node& node, BootId boot_id,
@@ -232,7 +239,10 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
   // A leaf that still reaches the master is demoted only for a partner that does better.
   const Node* partner = FindNode(state, GetPartnerId(leaf));
   if (partner == nullptr || partner->is_down()) return {};
-  if (!IsResponsive(partner->id())) return leaf.is_down() ? "waits for its partner" : "";
+  // A stale partner may be unable to take over, so no fault of its links counts against the leaf.
+  if (!IsResponsive(partner->id())) {
+    return leaf.is_down() && !HasOnlyInSyncCopy(state, leaf.id()) ? "waits for its partner" : "";
+  }
 
   const Duration stall_timeout = leaf.is_down()        ? kStallSuspicionTimeout
                                  : is_stall_widespread ? kWidespreadStallTimeout
@@ -256,7 +266,7 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
     };
     const bool is_demoted =
         leaf.is_down() || rank(leaf, aggregator_count) < rank(*partner, partner_aggregator_count);
-    return is_demoted ? "has no link to its partner" : "";
+    return is_demoted && !HasOnlyInSyncCopy(state, leaf.id()) ? "has no link to its partner" : "";
   }
   return DiagnoseAggregatorLinks(state, leaf);
 }

@@ -146,6 +146,52 @@ TEST_F(FailureDetectionTest, KeepsOneOfTwoPartnersThatLoseOnlyEachOther) {
   ExpectHealthy();
 }
 
+class SoloPrimaryDetectionTest : public ControlPlaneFixture {
+ protected:
+  void CutLink(const SimulatedNode& first, const SimulatedNode& second) {
+    cluster_->fabric().SetBlocked(first.name(), second.name(), true);
+    cluster_->fabric().SetBlocked(second.name(), first.name(), true);
+  }
+
+  void ExpectServiceDuringTheCut() {
+    cluster_->RunFor(seconds(3));
+    const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+    cluster_->RunFor(seconds(10));
+    EXPECT_LE(probe.GetLongestOutage() / milliseconds(1), 100);
+    EXPECT_FALSE(IsDown(cluster_->GetLeaf(0)) || IsDown(cluster_->GetLeaf(1)));
+    cluster_->fabric().Heal();
+    ExpectHealthy();
+  }
+};
+
+TEST_F(SoloPrimaryDetectionTest, LeafReturnsAlthoughItsStalePartnerIsCutFromTheMaster) {
+  StartCluster({.aggregator_count = 5, .leaf_count = 2});
+  const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  SimulatedNode& partner = cluster_->GetLeaf(1);
+  partner.Kill();
+  cluster_->RunFor(seconds(2));
+  leaf.SetPaused(true);
+  cluster_->StartNode(partner);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("takeover_started") > 0; }));
+  CutLink(partner, cluster_->GetMaster());
+  cluster_->RunFor(seconds(2));
+  leaf.SetPaused(false);
+  ExpectServiceDuringTheCut();
+}
+
+TEST_F(SoloPrimaryDetectionTest, PartnersThatHaveDroppedEachOtherBothStayUp) {
+  StartCluster({.aggregator_count = 5, .leaf_count = 2, .witness_log_limit = 0});
+  SetElectionManual(true);
+  const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+  cluster_->GetMaster().SetPaused(true);
+  CutLink(cluster_->GetLeaf(0), cluster_->GetLeaf(1));
+  cluster_->RunFor(seconds(3));
+  cluster_->GetMaster().SetPaused(false);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("replica_dropped") >= 2; }));
+  ExpectServiceDuringTheCut();
+}
+
 TEST_F(FailureDetectionTest, GivesUpLeafThatMostAggregatorsCannotReach) {
   StartCluster();
   const AvailabilityProbe first(cluster_.get(), cluster_->GetAggregator(1));
