@@ -123,12 +123,16 @@ StatusOr<std::vector<RunLocation>> ReadRecordFileIndex(io::Disk& disk, const std
 StatusOr<RecordRun> ReadRecordRun(io::Disk& disk, const std::string& path,
                                   const RunLocation& location) {
   TL_ASSIGN_OR_RETURN(const auto file, disk.OpenFile(path, io::Disk::OpenMode::kExisting));
-  TL_ASSIGN_OR_RETURN(std::string batches, file->Read(location.offset, location.size));
-  if (ComputeChecksum(batches) != location.checksum) {
+  StatusOr<std::string> batches = file->Read(location.offset, location.size);
+  if (!batches.ok()) {
+    return MakeError(errors::kCorruption, "the records at offset {} of {} are unreadable: {}",
+                     location.offset, path, GetMessage(batches.status()));
+  }
+  if (ComputeChecksum(*batches) != location.checksum) {
     return MakeError(errors::kCorruption, "the records at offset {} of {} have a wrong checksum",
                      location.offset, path);
   }
-  return RecordRun{location.range, std::move(batches)};
+  return RecordRun{location.range, *std::move(batches)};
 }
 
 }  // namespace twinleaf::replication

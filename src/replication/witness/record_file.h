@@ -41,7 +41,8 @@ StatusOr<std::vector<RunLocation>> CompactRecordFile(io::Disk& disk, const std::
                                                      const std::string& temporary_path,
                                                      const std::set<WitnessLogId>& log_ids);
 
-// These return errors::kCorruption for a damaged file.
+// These return errors::kCorruption for a damaged file. That includes a run that the disk cannot
+// read from the open file.
 StatusOr<std::vector<RunLocation>> ReadRecordFileIndex(io::Disk& disk, const std::string& path);
 StatusOr<RecordRun> ReadRecordRun(io::Disk& disk, const std::string& path,
                                   const RunLocation& location);

@@ -25,10 +25,11 @@ constexpr int kFailureTickCount = 10;
 }  // namespace
 
 RecordStore::RecordStore(const io::Environment& environment, std::string directory,
-                         WitnessOptions options)
+                         WitnessOptions options, LossHandler loss_handler)
     : environment_(environment),
       directory_(std::move(directory)),
       options_(std::move(options)),
+      loss_handler_(std::move(loss_handler)),
       journal_(environment, directory_, options_.max_segment_size),
       buffer_(storage::kFrameHeaderSize, '\0'),
       blocking_tasks_(environment) {}
@@ -139,11 +140,13 @@ void RecordStore::AddFrame(FileNumber number, std::string_view contents) {
 
 void RecordStore::AddRecordFile(FileNumber number, const std::vector<RunLocation>& locations) {
   RecordFile& file = files_[number];
+  ++file_generation_;
   for (const RunLocation& location : locations) {
     file.size += location.size;
     const auto log = logs_.find(location.log_id);
     if (log == logs_.end()) continue;
-    log->second.locations.emplace(location.range.GetLastPosition(), FileLocation{number, location});
+    log->second.locations.emplace(location.range.GetLastPosition(),
+                                  FileLocation{number, location, file_generation_});
     RecordFile::Usage& usage = file.logs[location.log_id];
     usage.size += location.size;
     ++usage.run_count;
@@ -211,15 +214,37 @@ void RecordStore::ReadRun(WitnessLogId log_id, LogPosition position, RunCallback
         *run = ReadRecordRun(*environment_.disk, GetPath(source.number), source.run);
         return run->status();
       },
-      [this, run, source = *location,
+      [this, run, source = *location, position,
        callback = std::move(callback)](const Status& status) mutable {
-        // A compaction moves the runs of its file, so the caller has to ask again.
-        if (!status.ok() && compacting_number_ != source.number) {
-          spdlog::error("witness: {}", GetMessage(status));
-          ForgetRun(source);
-        }
-        callback(*run);
+        status.ok() ? callback(*run)
+                    : HandleReadError(source, position, status, std::move(callback));
       });
+}
+
+// A worker opens the file by its path, so it can meet the result of a compaction, or a deletion.
+void RecordStore::HandleReadError(const FileLocation& source, LogPosition position,
+                                  const Status& status, RunCallback callback) {
+  const WitnessLogId log_id = source.run.log_id;
+  if (compacting_number_ == source.number) {
+    delayed_reads_.emplace_back([this, log_id, position, callback = std::move(callback)]() mutable {
+      ReadRun(log_id, position, std::move(callback));
+    });
+    return;
+  }
+  const auto is_source = [&](const auto& entry) {
+    return entry.second.file_generation == source.file_generation &&
+           entry.second.run.offset == source.run.offset;
+  };
+  const auto log = logs_.find(log_id);
+  if (log == logs_.end() || std::ranges::none_of(log->second.locations, is_source)) {
+    return ReadRun(log_id, position, std::move(callback));
+  }
+  spdlog::error("witness: {}", GetMessage(status));
+  if (HasErrorCode(status, errors::kCorruption) || HasErrorCode(status, errors::kFileNotFound)) {
+    std::erase_if(log->second.locations, is_source);
+    HandleLoss(log_id);
+  }
+  callback(status);
 }
 
 const RecordStore::FileLocation* RecordStore::FindLocation(WitnessLogId log_id,
@@ -233,18 +258,7 @@ const RecordStore::FileLocation* RecordStore::FindLocation(WitnessLogId log_id,
   return nullptr;
 }
 
-void RecordStore::ForgetRun(const FileLocation& location) {
-  const auto entry = logs_.find(location.run.log_id);
-  if (entry == logs_.end()) return;
-  std::erase_if(entry->second.locations, [&](const auto& other) {
-    return other.second.number == location.number &&
-           other.second.run.offset == location.run.offset &&
-           other.second.run.checksum == location.run.checksum;
-  });
-  RecomputeRanges(entry->first);
-}
-
-void RecordStore::RecomputeRanges(WitnessLogId log_id) {
+void RecordStore::HandleLoss(WitnessLogId log_id) {
   Log& log = logs_.at(log_id);
   log.ranges = {};
   for (const auto& [last, other] : log.locations) log.ranges.Add(other.run.range);
@@ -253,6 +267,7 @@ void RecordStore::RecomputeRanges(WitnessLogId log_id) {
     if (runs == segment.runs.end()) continue;
     for (const RecordRun& run : runs->second) log.ranges.Add(run.range);
   }
+  loss_handler_(log_id);
 }
 
 void RecordStore::HandleTick(absl::FunctionRef<bool(WitnessLogId)> is_obsolete) {
@@ -320,6 +335,7 @@ void RecordStore::CompactNextFile() {
           spdlog::warn("witness: {}", GetMessage(status));
           files_.at(number).retry_tick_count = kFailureTickCount;
         }
+        for (Task& read : std::exchange(delayed_reads_, {})) read();
         CompactNextFile();
       });
 }
@@ -339,7 +355,7 @@ void RecordStore::ReplaceRecordFile(FileNumber number, const std::vector<RunLoca
     const auto kept = files_[number].logs.find(log_id);
     const bool is_intact =
         kept != files_[number].logs.end() && kept->second.run_count == usage.run_count;
-    if (!is_intact && logs_.contains(log_id)) RecomputeRanges(log_id);
+    if (!is_intact && logs_.contains(log_id)) HandleLoss(log_id);
   }
 }
 

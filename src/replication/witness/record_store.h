@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "replication/witness/record_file.h"
 #include "replication/witness/record_journal.h"
@@ -23,8 +24,11 @@ namespace twinleaf::replication {
 class RecordStore {
  public:
   using RunCallback = absl::AnyInvocable<void(const StatusOr<RecordRun>&)>;
+  using LossHandler = absl::AnyInvocable<void(WitnessLogId)>;
 
-  RecordStore(const io::Environment& environment, std::string directory, WitnessOptions options);
+  // `loss_handler` runs whenever the store forgets damaged records of a log.
+  RecordStore(const io::Environment& environment, std::string directory, WitnessOptions options,
+              LossHandler loss_handler);
 
   // Reads the journal and the index of each record file. Must succeed before any other call.
   // Blocks.
@@ -44,7 +48,7 @@ class RecordStore {
   const RecordRangeSet& GetRanges(WitnessLogId log_id) const;
 
   // Runs `callback`, perhaps within this call, with a run that has the record at `position`. The
-  // store forgets a run that it cannot read.
+  // store forgets a damaged run, and keeps one that it cannot read for another reason.
   void ReadRun(WitnessLogId log_id, LogPosition position, RunCallback callback);
 
   // Deletes the obsolete logs, rewrites the files that have little else, repeats failed work and
@@ -58,6 +62,8 @@ class RecordStore {
   struct FileLocation {
     FileNumber number = 0;
     RunLocation run;
+    // Differs for each version of a file, since a compaction keeps the number and moves the runs.
+    uint64_t file_generation = 0;
   };
   struct Log {
     RecordRangeSet ranges;
@@ -90,19 +96,22 @@ class RecordStore {
   void CompactNextFile();
   void ReplaceRecordFile(FileNumber number, const std::vector<RunLocation>& locations);
   const FileLocation* FindLocation(WitnessLogId log_id, LogPosition position) const;
-  void ForgetRun(const FileLocation& location);
-  void RecomputeRanges(WitnessLogId log_id);
+  void HandleReadError(const FileLocation& source, LogPosition position, const Status& status,
+                       RunCallback callback);
+  void HandleLoss(WitnessLogId log_id);
   void HandleWriteError(const Status& status);
 
   const io::Environment environment_;
   const std::string directory_;
   const WitnessOptions options_;
+  LossHandler loss_handler_;
   RecordJournal journal_;
   std::string buffer_;
   std::string written_frame_;
   bool is_writing_ = false;
   bool is_packing_ = false;
   std::optional<FileNumber> compacting_number_;
+  std::vector<Task> delayed_reads_;        // They are repeated after the running compaction.
   StatusCallback delayed_write_callback_;  // Set while a write waits for the packing.
   int failure_tick_count_ = 0;             // The store is full for this many more ticks.
   std::map<WitnessLogId, Log> logs_;
@@ -111,6 +120,7 @@ class RecordStore {
   std::deque<FileNumber> obsolete_numbers_;  // Of record files. The first is being removed.
   uint64_t stored_size_ = 0;                 // Of `segments_` and `files_`.
   size_t run_count_ = 0;                     // Of `files_`.
+  uint64_t file_generation_ = 0;
   uint64_t free_disk_size_ = 0;
   io::BlockingTasks blocking_tasks_;
 };

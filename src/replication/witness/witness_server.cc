@@ -25,7 +25,9 @@ WitnessServer::WitnessServer(const io::Environment& environment, rpc::Transport*
     : environment_(environment),
       transport_(transport),
       control_(control),
-      records_(environment, directory, options),
+      // After a loss, this witness no longer has all records that it has acknowledged.
+      records_(environment, directory, options,
+               [this](WitnessLogId log_id) { sessions_.erase(log_id.partition); }),
       reader_(environment, transport),
       backfill_(control, &reader_, &states_, &records_,
                 [this](StatusCallback callback) { CommitChanges(std::move(callback)); }),
@@ -169,16 +171,13 @@ void WitnessServer::SendSummary(rpc::Endpoint receiver, const wire::WitnessQuery
 void WitnessServer::SendRun(rpc::Endpoint receiver, const wire::WitnessQuery& query) {
   records_.ReadRun({query.partition_id(), query.log_epoch()},
                    DecodePosition(query.record_position()),
-                   [this, receiver, query](const StatusOr<RecordRun>& run) {
+                   [this, receiver, id = query.id()](const StatusOr<RecordRun>& run) {
                      wire::WitnessQueryReply reply;
-                     reply.set_id(query.id());
+                     reply.set_id(id);
                      if (run.ok()) {
                        ByteWriter writer(reply.mutable_run());
                        WriteRecordRange(run->range, writer);
                        writer.WriteRaw(run->batches);
-                     } else {
-                       // The store may have forgotten records that it had acknowledged.
-                       sessions_.erase(query.partition_id());
                      }
                      SendQueryReply(receiver, reply);
                    });

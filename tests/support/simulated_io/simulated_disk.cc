@@ -165,6 +165,7 @@ class SimulatedDisk::SimulatedFile final : public io::File {
 
 StatusOr<std::unique_ptr<io::File>> SimulatedDisk::OpenFile(const std::string& path,
                                                             OpenMode mode) {
+  if (fault_ == Fault::kOpenFails) return MakeSystemError(EMFILE, path);
   if (!files_.contains(path)) {
     const std::string parent = GetParentPath(path);
     if (mode == OpenMode::kExisting || !(parent.empty() || directories_.contains(parent))) {

@@ -28,7 +28,7 @@ class SimulatedDisk final : public io::Disk {
     std::map<std::string, Contents> files;
     std::set<std::string> directories;
   };
-  enum class Fault { kNone, kFull, kSyncFails, kTemporaryFilesFail };
+  enum class Fault { kNone, kFull, kSyncFails, kTemporaryFilesFail, kOpenFails };
 
   explicit SimulatedDisk(Scheduler* scheduler) : scheduler_(scheduler) {}
 
@@ -51,7 +51,8 @@ class SimulatedDisk final : public io::Disk {
   void RestoreImage(const Image& image);
 
   // kFull fails writes that extend a file; kSyncFails fails syncs and durable writes;
-  // kTemporaryFilesFail fails the reads and writes of temporary files.
+  // kTemporaryFilesFail fails the reads and writes of temporary files; kOpenFails fails
+  // OpenFile() with EMFILE.
   void SetFault(Fault fault) { fault_ = fault; }
 
   // Durable writes and the process's worker tasks do not finish while the disk is stalled.

@@ -39,7 +39,8 @@ class RecordStoreTest : public testing::Test {
     store_.reset();
     process_.emplace(&simulator_.GetHost("witness"));
     store_.emplace(process_->CreateLoop("witness", io::Runtime::Priority::kNormal), "/witness",
-                   WitnessOptions{.log_limit = log_limit_, .max_segment_size = 64 << 10});
+                   WitnessOptions{.log_limit = log_limit_, .max_segment_size = 64 << 10},
+                   [this](WitnessLogId) { ++loss_count_; });
     ASSERT_EQ(store_->Open(), OkStatus());
     store_->HandleTick([](WitnessLogId) { return false; });
   }
@@ -69,6 +70,27 @@ class RecordStoreTest : public testing::Test {
     return is_found.value_or(false) && store_->GetRanges(kLogId).Find({2, lsn}) != nullptr;
   }
 
+  // Fills record files mostly with another log, so that they are compacted once that is obsolete.
+  void WriteMixedFiles(Lsn record_count) {
+    for (Lsn lsn = 1; lsn <= record_count; ++lsn) {
+      store_->AppendRecords({.partition = 1, .log_epoch = 1}, {1, 1, lsn, lsn, 0},
+                            std::string(40'000, 'x'));
+      ASSERT_EQ(WriteRecord(lsn), OkStatus());
+    }
+    simulator_.RunFor(1s);
+  }
+
+  SimulatedDisk& GetDisk() { return simulator_.GetHost("witness").disk(); }
+
+  void DamageRecordFiles() {
+    for (const std::string& path : GetDisk().ListFiles()) {
+      if (!path.ends_with(".records")) continue;
+      const auto file = GetDisk().OpenFile(path, io::Disk::OpenMode::kExisting).value();
+      GetDisk().CorruptByte(path, file->GetSize().value() - 1);
+    }
+  }
+
+  int loss_count_ = 0;
   uint64_t log_limit_ = kDefaultWitnessLogLimit;
   simulated_io::Simulator simulator_{1};
   std::optional<simulated_io::Process> process_;
@@ -113,6 +135,56 @@ TEST_F(RecordStoreTest, OneNeededLogDoesNotKeepTheRecordsOfObsoleteOnes) {
     simulator_.RunFor(1s);
     for (Lsn earlier = 1; earlier <= lsn; ++earlier) ASSERT_TRUE(HasRecord(earlier)) << earlier;
   }
+}
+
+TEST_F(RecordStoreTest, ReadsThatRaceWithACompactionOrADeletionLoseNothing) {
+  constexpr Lsn kRecordCount = 20;
+  RestartAfterPowerLoss();
+  WriteMixedFiles(kRecordCount);
+  int pending_count = 0;
+  int error_count = 0;
+  const auto read_repeatedly = [&](absl::FunctionRef<bool(WitnessLogId)> is_obsolete) {
+    for (int round = 0; round < 200; ++round) {
+      for (Lsn lsn = 1; lsn <= kRecordCount; ++lsn) {
+        ++pending_count;
+        store_->ReadRun(kLogId, {2, lsn}, [&](const StatusOr<RecordRun>& run) {
+          --pending_count;
+          error_count += run.ok() ? 0 : 1;
+        });
+      }
+      if (round == 0) store_->HandleTick(is_obsolete);
+      simulator_.RunFor(100us);
+    }
+    simulator_.RunFor(1s);
+    EXPECT_EQ(pending_count + loss_count_, 0);
+  };
+  read_repeatedly([](WitnessLogId id) { return id != kLogId; });
+  EXPECT_EQ(error_count, 0);
+  read_repeatedly([](WitnessLogId) { return true; });
+}
+
+TEST_F(RecordStoreTest, OnlyDamageMakesTheStoreForgetARun) {
+  RestartAfterPowerLoss();
+  WriteMixedFiles(10);
+  GetDisk().SetFault(SimulatedDisk::Fault::kOpenFails);
+  EXPECT_FALSE(HasRecord(1));
+  GetDisk().SetFault(SimulatedDisk::Fault::kNone);
+  EXPECT_TRUE(HasRecord(1));
+  EXPECT_EQ(loss_count_, 0);
+  DamageRecordFiles();
+  EXPECT_FALSE(HasRecord(1));
+  EXPECT_EQ(store_->GetRanges(kLogId).Find({2, 1}), nullptr);
+  EXPECT_EQ(loss_count_, 1);
+}
+
+TEST_F(RecordStoreTest, CompactionReportsTheDamagedRunsThatItOmits) {
+  RestartAfterPowerLoss();
+  WriteMixedFiles(10);
+  DamageRecordFiles();
+  store_->HandleTick([](WitnessLogId id) { return id != kLogId; });
+  simulator_.RunFor(1s);
+  EXPECT_EQ(store_->GetRanges(kLogId).Find({2, 1}), nullptr);
+  EXPECT_GT(loss_count_, 0);
 }
 
 TEST_F(RecordStoreTest, DiskErrorMakesTheStoreFullForAWhile) {
