@@ -307,6 +307,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Nodes crashed under ThreadSanitizer when they freed a map](bugs/fixed/control-plane/cluster-map-arena.md)
 - [CREATE TABLE IF NOT EXISTS ... SELECT trusted an outdated schema](bugs/fixed/control-plane/create-select-trusts-stale-schema.md)
 - [A leaf that no aggregator reached was not replaced](bugs/fixed/control-plane/cut-leaf-idle-aggregators.md)
+- [One cut link kept a healthy solo primary down](bugs/fixed/control-plane/cut-link-keeps-solo-primary-down.md)
 - [A degraded leaf that a spare has replaced never takes over](bugs/fixed/control-plane/degraded-leaf-cannot-take-over.md)
 - [RESTORE REDUNDANCY replaced a detached leaf](bugs/fixed/control-plane/detached-leaf-is-replaced.md)
 - [A cluster whose nodes restarted at new addresses elected no master](bugs/fixed/control-plane/dial-to-former-address.md)
@@ -579,6 +580,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The check of a dump's position missed two kinds of newer dump](bugs/fixed/replication/dump-check-missed-newer-dumps.md)
 - [The check of a dump's position refused safe dumps](bugs/fixed/replication/dump-check-refused-safe-dumps.md)
 - [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
+- [A cancelled takeover stopped a partition whose copies had not diverged](bugs/fixed/replication/false-divergence-after-cancelled-takeover.md)
 - [A table with many CHAR or BINARY columns stopped a replica](bugs/fixed/replication/fixed-columns-exceed-innodb-record.md)
 - [CHECK REPLICAS did not report equal copies, and a full disk caused an outage of 14.7 s](bugs/fixed/replication/full-disks-check-not-equal.md)
 - [A read of gtid_executed ignored KILL](bugs/fixed/replication/gtid-executed-ignores-kill.md)
@@ -620,6 +622,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [An UPDATE left generated values of two time zones in a row](bugs/fixed/replication/update-mixes-time-zones.md)
 - [A solo leaf chose a witness in its own failure domain](bugs/fixed/replication/witness-in-own-domain.md)
 - [Witnesses filled up with the records of pairs that were in sync again](bugs/fixed/replication/witness-keeps-obsolete-records.md)
+- [A witness reported damage when a read raced with the rewrite of its file](bugs/fixed/replication/witness-read-races-with-compaction.md)
 
 ## Fixed bugs: schema
 

@@ -14,6 +14,7 @@
 #include "master/node_lifecycle.h"
 #include "master/pairing.h"
 #include "master/reconciler.h"
+#include "master/takeover_events.h"
 #include "master/voter_selection.h"
 #include "topology/term_history.h"
 
@@ -271,6 +272,7 @@ void Master::RunStep() {
   is_step_urgent_ = false;
   step_time_ = GetTime();
   MapEditor editor(&state_, environment_.clock->GetWallTime());
+  const Nominations former_nominations = ListNominations(state_);
   for (const auto& [node_id, description] : std::exchange(descriptions_, {})) {
     RegisterNode(editor, description);
     fresh_times_[node_id] = detector_.now();
@@ -281,6 +283,7 @@ void Master::RunStep() {
   const std::set<NodeId> lost_ids = HandleDownNodes(editor);
   ArrangePairs(editor, detector_.now() - join_time_ >= kJoinPause);
   AdvancePartitions(lost_ids);
+  ReportNominationChanges(editor, former_nominations);
   ReportCompletedFailovers(editor);
   DeleteRemovedNodes(editor, detector_.now(), copy_times_);
   const std::set<NodeId> voter_ids = UpdateVoters(editor, lost_ids);

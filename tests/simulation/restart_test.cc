@@ -1112,6 +1112,31 @@ TEST_F(WitnessTest, StalePartnerTakesOverFromALeafThatLostItsDisk) {
   }
 }
 
+TEST_F(WitnessTest, PrimaryWithALateMapServesAfterACancelledTakeover) {
+  StartPair();
+  DropPartner();
+  // The leaf's last map lists the partner as up and stale.
+  cluster_->fabric().SetBlocked(leaf_->name(), partner_->name(), true);
+  cluster_->StartNode(*partner_);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return !IsDown(*partner_); }));
+  cluster_->RunFor(20ms);
+  leaf_->SetMapWithheld(true);
+  leaf_->SetPaused(true);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("takeover_started") > 0; }));
+  // The candidate syncs the record of its epoch, but cannot ask for its confirmation.
+  cluster_->RunFor(250ms);
+  cluster_->fabric().SetIsolated(partner_->name(), true);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("takeover_cancelled") > 0; }));
+  cluster_->RunFor(1s);
+  leaf_->SetPaused(false);
+  cluster_->fabric().Heal();
+  cluster_->RunFor(3s);
+  leaf_->SetMapWithheld(false);
+  ExpectServiceWithin(2s);
+  ExpectHealthy();
+  EXPECT_EQ(CountEvents("service_refused") + CountEvents("recovered_from_witnesses"), 0);
+}
+
 // Both leaves are voters, so the cluster has no master until an operator forces one.
 TEST_F(WitnessTest, ForceLosesNothingInAClusterWithOneAggregator) {
   StartPair({.aggregator_count = 1, .leaf_count = 2});

@@ -79,7 +79,7 @@ void Peer::Flush() {
 
 void Peer::HandleMessage(const rpc::Message& message, PartitionMessageHandler handler) {
   ByteReader reader(message.payload);
-  const uint64_t map_version = reader.ReadVarint();
+  map_version_ = reader.ReadVarint();
   const auto send_time = reader.ReadFixed<int64_t>();
   const auto echoed_boot_id = reader.ReadFixed<BootId>();
   const MonotonicTime echoed_time{Duration(reader.ReadFixed<int64_t>())};
@@ -104,8 +104,8 @@ void Peer::HandleMessage(const rpc::Message& message, PartitionMessageHandler ha
   if (echoed_boot_id == transport_->GetBootId() && echoed_time <= now) {
     lease_expiry_ = echoed_time + kLeaseDuration;
   }
-  if (map_version > control_->GetMap()->version()) {
-    control_->ReportNewerMap(endpoint_.node_id, map_version);
+  if (map_version_ > control_->GetMap()->version()) {
+    control_->ReportNewerMap(endpoint_.node_id, map_version_);
   }
 }
 

@@ -34,6 +34,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   rpc::Endpoint endpoint() const { return endpoint_; }
   // The boot that sent the latest message.
   BootId boot_id() const { return boot_id_; }
+  // The version of the peer's cluster map when it sent the latest message.
+  uint64_t map_version() const { return map_version_; }
 
   // The end of the lease that this shard holds for its open sessions.
   MonotonicTime lease_expiry() const { return lease_expiry_; }
@@ -71,6 +73,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   const rpc::Endpoint endpoint_;
 
   BootId boot_id_ = 0;
+  uint64_t map_version_ = 0;
   int64_t received_send_time_ = 0;  // On the clock of the boot `boot_id_`.
   MonotonicTime lease_expiry_ = MonotonicTime::min();
   MonotonicTime grant_expiry_ = MonotonicTime::min();

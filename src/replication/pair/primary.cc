@@ -94,14 +94,7 @@ void Primary::HandlePartitionMessage(const Peer& sender, const PartitionMessage&
   if (const std::optional<wire::ProbeReply> reply = stream->HandlePartitionMessage(section)) {
     // The copy accepts this primary, so it no longer uses a lease of its own.
     copy_->grant_expiries.erase(stream->node_id());
-    if (verifier_) {
-      verifier_->CompareLogs(stream->node_id(), *reply);
-    } else if (phase_ != Phase::kDiverged && !stream->StartStreaming(*reply)) {
-      spdlog::error(
-          "partition {}: service stops, because node {:016x} has records that this primary lacks",
-          log_.id(), stream->node_id());
-      StopForDivergence();
-    }
+    HandleProbeReply(*stream, *reply);
     context_->schedule_advance();
   }
   AdvanceCommit();
@@ -110,6 +103,25 @@ void Primary::HandlePartitionMessage(const Peer& sender, const PartitionMessage&
       [[unlikely]] {
     if (section.kind == PartitionMessage::Kind::kAcknowledge) context_->schedule_advance();
   }
+}
+
+void Primary::HandleProbeReply(ReplicaStream& stream, const wire::ProbeReply& reply) {
+  const LogPosition copy_end = DecodeEpochEnds(reply).back();
+  const uint64_t map_version = context_->control->GetMap()->version();
+  // The copy's newer map can explain its own records, such as that of a cancelled takeover.
+  if (stream.peer().map_version() > map_version && log_.IsKnownToLack(copy_end)) {
+    return stream.DeferComparison();
+  }
+  if (verifier_) return verifier_->CompareLogs(stream.node_id(), reply);
+  if (phase_ == Phase::kDiverged || stream.StartStreaming(reply)) return;
+  spdlog::error(
+      "partition {}: service stops, because node {:016x} has records that this primary lacks; "
+      "that copy ends at LSN {} of epoch {}, has committed LSN {} and map version {}; this copy "
+      "ends at LSN {} of epoch {}, and has map version {} with epoch {}",
+      log_.id(), stream.node_id(), copy_end.lsn, copy_end.epoch, reply.committed().lsn(),
+      stream.peer().map_version(), log_.last().lsn, log_.last().epoch, map_version,
+      context_->GetPartition(log_.id()).epoch());
+  StopForDivergence();
 }
 
 void Primary::HandleLinkFailure(rpc::Endpoint endpoint) {

@@ -70,6 +70,7 @@ class Primary {
   bool IsLeaseValid() const;
   void UpdateBlockedState();
   void FollowMap(const topology::Partition& partition);
+  void HandleProbeReply(ReplicaStream& stream, const wire::ProbeReply& reply);
   void StopForDivergence();
   void ReportRefusal(topology::Partition::Refusal refusal, topology::PartitionChanges* request);
   void AdvanceVerification(topology::PartitionChanges* request);

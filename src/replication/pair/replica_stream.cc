@@ -76,6 +76,11 @@ void ReplicaStream::CloseSession() {
   if (std::exchange(snapshot_sender_, nullptr) != nullptr) context_->schedule_advance();
 }
 
+void ReplicaStream::DeferComparison() {
+  CloseSession();
+  may_probe_ = false;
+}
+
 std::optional<wire::ProbeReply> ReplicaStream::HandlePartitionMessage(
     const PartitionMessage& section) {
   if (section.kind == PartitionMessage::Kind::kClose && section.session == 0) {

@@ -52,6 +52,8 @@ class ReplicaStream {
   // that ends later.
   void Probe(Epoch primary_epoch, std::optional<LogPosition> unverified_end);
   void CloseSession();
+  // Discards the reply that HandlePartitionMessage() has returned, and probes at the next tick.
+  void DeferComparison();
 
   // Handles a section from the copy. Returns the reply to a probe, which the caller passes to
   // StartStreaming() unless it only compares logs.

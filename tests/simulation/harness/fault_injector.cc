@@ -50,6 +50,7 @@ const std::vector<FaultInjector::Fault>& FaultInjector::GetFaults() {
       {"kill-master", Effect::kRestart, &FaultInjector::KillMaster},
       {"kill-pair", Effect::kRestart, &FaultInjector::KillPair},
       {"exchange-partners", Effect::kRestart, &FaultInjector::ExchangePartners},
+      {"cancel-takeover", Effect::kRestart, &FaultInjector::CancelTakeover},
       {"power", Effect::kRestart, &FaultInjector::CutPower},
       {"power-all", Effect::kRestart, &FaultInjector::CutAllPower},
       {"stop", Effect::kRestart, &FaultInjector::StopGracefully},
@@ -67,6 +68,7 @@ const std::vector<FaultInjector::Fault>& FaultInjector::GetFaults() {
       {"starve", Effect::kTransient, &FaultInjector::StarveNode},
       {"clock", Effect::kTransient, &FaultInjector::DisturbClock},
       {"old-map", Effect::kTransient, &FaultInjector::WithholdMaps},
+      {"late-maps", Effect::kTransient, &FaultInjector::DelayMaps},
       {"handover", Effect::kTransient, &FaultInjector::HandOverMaster},
       {"detach", Effect::kTransient, &FaultInjector::DetachLeaf},
       {"remove", Effect::kTransient, &FaultInjector::RemoveLeaf},
@@ -286,8 +288,16 @@ void FaultInjector::DisturbClock() {
   host.SetClockRate(0.99 + 0.0001 * static_cast<double>(DrawIndex(201)));
 }
 
-void FaultInjector::WithholdMaps() {
-  SimulatedNode& node = DrawNode();
+void FaultInjector::WithholdMaps() { WithholdMapsFrom(DrawNode()); }
+
+// The nodes then judge each other's messages by different versions of the map.
+void FaultInjector::DelayMaps() {
+  for (SimulatedNode& node : cluster_->nodes()) {
+    if (!spared_names_.contains(node.name()) && DrawIndex(2) == 0) WithholdMapsFrom(node);
+  }
+}
+
+void FaultInjector::WithholdMapsFrom(SimulatedNode& node) {
   node.SetMapWithheld(true);
   EndLater([&node] { node.SetMapWithheld(false); });
 }
@@ -420,6 +430,27 @@ void FaultInjector::ExchangePartners() {
     EndLater([&leaf] { leaf.SetPaused(false); });
   }
   partner->Start().IgnoreError();
+}
+
+// A solo leaf pauses, and its partner is cut off during the takeover. The leaf returns with the map
+// that it had before the nomination.
+void FaultInjector::CancelTakeover() {
+  SimulatedNode& leaf = DrawNode(cluster_->leaves());
+  SimulatedNode* partner = cluster_->FindPartner(leaf);
+  if (partner == nullptr || spared_names_.contains(partner->name())) return;
+  partner->Kill();
+  cluster_->RunFor(cluster_->simulator().DrawDuration({}, seconds(1)));
+  Block(leaf, *partner);
+  partner->Start().IgnoreError();
+  cluster_->RunFor(cluster_->simulator().DrawDuration({}, milliseconds(400)));
+  leaf.SetMapWithheld(true);
+  leaf.SetPaused(true);
+  cluster_->RunFor(cluster_->simulator().DrawDuration(milliseconds(500), milliseconds(1500)));
+  cluster_->fabric().SetIsolated(partner->name(), true);
+  cluster_->RunFor(cluster_->simulator().DrawDuration({}, seconds(2)));
+  cluster_->fabric().SetIsolated(partner->name(), false);
+  leaf.SetPaused(false);
+  WithholdMapsFrom(leaf);
 }
 
 void FaultInjector::CorruptDisk() {

@@ -62,6 +62,7 @@ class FaultInjector {
   void StarveNode();
   void DisturbClock();
   void WithholdMaps();
+  void DelayMaps();
   void HandOverMaster();
   void DetachLeaf();
   void RemoveLeaf();
@@ -72,6 +73,7 @@ class FaultInjector {
   void EraseDisk();
   void EraseDiskOfOnlyCopy();
   void ExchangePartners();
+  void CancelTakeover();
   void CorruptDisk();
 
   size_t DrawIndex(size_t count) { return cluster_->simulator().random()() % count; }
@@ -87,6 +89,7 @@ class FaultInjector {
   // Runs `undo` after a random time.
   void EndLater(Task undo);
   void RestartLater(SimulatedNode& node);
+  void WithholdMapsFrom(SimulatedNode& node);
   // Restarts `leaf` with the `image` of its process `boot_id`, if a partition still needs that. It
   // first waits, up to `deadline`, for second copies of the leaf's other partitions.
   void RestoreCurrentDiskLater(SimulatedNode& leaf, BootId boot_id,
