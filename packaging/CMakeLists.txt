@@ -4,7 +4,7 @@ install(FILES twinleaf-aggregator.service twinleaf-leaf.service DESTINATION /lib
 install(FILES twinleaf.sysusers DESTINATION lib/sysusers.d RENAME twinleaf.conf)
 install(FILES twinleaf.toml DESTINATION /etc/twinleaf)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/twinleaf)
-install(FILES prometheus-alerts.yml DESTINATION share/doc/twinleaf/packaging)
+install(FILES prometheus-alerts.yml grafana-dashboard.json DESTINATION share/doc/twinleaf/packaging)
 install(DIRECTORY ../docs DESTINATION share/doc/twinleaf)
 
 set(CPACK_GENERATOR DEB)

@@ -26,6 +26,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "There is no master, so a failed leaf would not be replaced"
+      - alert: TwinleafSlowLeaf
+        expr: max by (job, leaf) (twinleaf_slow_leaf_delay_seconds) > 0.02
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.leaf }} delays each request by {{ $value | humanizeDuration }}"
       - alert: TwinleafLeafShedsLoad
         expr: rate(twinleaf_leaf_shed_requests_total[1m]) > 0
         for: 2m

@@ -3,17 +3,20 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "access/program.h"
 #include "access/sorted_run.h"
 #include "base/identifiers.h"
 #include "base/key_range.h"
+#include "base/phase_times.h"
 #include "base/status.h"
 #include "base/time.h"
 
@@ -199,6 +202,10 @@ class DataSession {
   // call, or zero.
   uint64_t transaction_number() const { return transaction_number_; }
 
+  // Returns the number of the latest transaction that was the victim of a deadlock since the last
+  // call, or zero.
+  uint64_t TakeDeadlockVictimNumber() { return std::exchange(deadlock_victim_number_, 0); }
+
   // Whether the binary log omits the session's commits. It must not change within a transaction,
   // and needs cluster_version::kSafetyFixes.
   bool omits_binary_log() const { return omits_binary_log_; }
@@ -206,9 +213,11 @@ class DataSession {
 
  protected:
   void set_transaction_number(uint64_t number) { transaction_number_ = number; }
+  void NoteDeadlock() { deadlock_victim_number_ = transaction_number_; }
 
  private:
   uint64_t transaction_number_ = 0;
+  uint64_t deadlock_victim_number_ = 0;
   bool omits_binary_log_ = false;
 };
 
@@ -271,6 +280,9 @@ class DataClient {
   // Waits until the transactions that have locked or written rows of the table so far have ended,
   // and reads see their writes. It delays no statement.
   virtual Status WaitForTransactions(TableId table_id) = 0;
+
+  // Returns the requests that each leaf has answered since the last call.
+  virtual std::map<NodeId, PhaseTotals> TakeLeafRoundTrips() { return {}; }
 
   // Returns null if this client has no cluster to recover.
   virtual ForcedRecovery* GetForcedRecovery() { return nullptr; }

@@ -41,6 +41,14 @@ AggregatorServer::~AggregatorServer() = default;
 
 ServerStatistics AggregatorServer::GetStatistics() const { return state_->SumStatistics(); }
 
+std::unique_ptr<PhaseHistograms> AggregatorServer::GetPhaseHistograms() const {
+  return state_->SumPhaseHistograms();
+}
+
+const LatencyHistory& AggregatorServer::GetLatencyHistory() const {
+  return state_->latency_history;
+}
+
 void AggregatorServer::Drain(Task callback) {
   connection_sets_.front()->loop().Post([this, callback = std::move(callback)]() mutable {
     listener_.reset();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "access/data_session.h"
+#include "aggregator/diagnostics/latency_history.h"
 #include "aggregator/statistics.h"
 #include "archive/storage_options.h"
 #include "base/status.h"
@@ -73,6 +74,8 @@ class AggregatorServer {
 
   // Thread-safe.
   ServerStatistics GetStatistics() const;
+  std::unique_ptr<PhaseHistograms> GetPhaseHistograms() const;
+  const LatencyHistory& GetLatencyHistory() const;
 
   // Stops listening, and closes each connection once it has no transaction and no statement. Runs
   // `callback` on a SQL thread when none is left. Thread-safe.

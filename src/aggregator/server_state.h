@@ -4,9 +4,11 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <memory>
 
 #include "aggregator/accounts/connection_limiter.h"
 #include "aggregator/aggregator_server.h"
+#include "aggregator/diagnostics/latency_history.h"
 #include "aggregator/metadata.h"
 #include "aggregator/statistics.h"
 #include "aggregator/table_statistics/statistics_cache.h"
@@ -24,8 +26,17 @@ struct ServerState {
     return sum;
   }
 
+  std::unique_ptr<PhaseHistograms> SumPhaseHistograms() const {
+    auto sums = std::make_unique<PhaseHistograms>();
+    for (const ThreadState& thread : threads) {
+      for (size_t i = 0; i < sums->size(); ++i) (*sums)[i].Add(thread.phase_histograms[i]);
+    }
+    return sums;
+  }
+
   struct alignas(128) ThreadState {
     ServerStatistics statistics;
+    PhaseHistograms phase_histograms;
     // Includes the connections that are on their way to the thread.
     std::atomic<uint32_t> assigned_connection_count = 0;
   };
@@ -36,6 +47,7 @@ struct ServerState {
   ConnectionLimiter connection_limiter;
   execution::SequenceCache sequences;
   TableStatisticsCache table_statistics;
+  LatencyHistory latency_history;
   std::deque<ThreadState> threads;
 };
 

@@ -13,6 +13,7 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
     : server_(server),
       resources_(resources),
       statistics_(&server->threads[index].statistics),
+      phase_histograms_(&server->threads[index].phase_histograms),
       metadata_(std::make_shared<Metadata>(std::make_shared<catalog::Catalog>())),
       peers_(resources,
              [this, handler = std::move(peer_handler)](const PeerRequest& request) mutable {

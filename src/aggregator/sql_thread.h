@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "aggregator/connection/connection_memory.h"
+#include "aggregator/diagnostics/statement_statistics.h"
 #include "aggregator/metadata.h"
 #include "aggregator/peer_service.h"
 #include "aggregator/replication/channel_runner.h"
@@ -43,7 +44,9 @@ class SqlThread {
   topology::ControlClient& control() const { return *resources_.control_client; }
   ClusterVersion GetClusterVersion() const { return resources_.transport->GetClusterVersion(); }
   ServerStatistics& statistics() const { return *statistics_; }
+  PhaseHistograms& phase_histograms() const { return *phase_histograms_; }
   StatementCache& statements() { return statements_; }
+  StatementStatistics& statement_statistics() { return statement_statistics_; }
   TableAnalyzer& table_analyzer() { return table_analyzer_; }
   io::LongWorkScheduler& long_work() { return long_work_; }
   ddl::SchemaService& schema_service() { return schema_service_; }
@@ -114,10 +117,12 @@ class SqlThread {
   ServerState* server_;
   SqlThreadResources resources_;
   ServerStatistics* statistics_;
+  PhaseHistograms* phase_histograms_;
   uint64_t catalog_version_ = 0;
   MetadataPointer metadata_;
   MonotonicTime cluster_contact_expiry_time_ = MonotonicTime::min();  // See ConfirmAccounts().
   StatementCache statements_{server_->threads.size()};
+  StatementStatistics statement_statistics_;
   ConnectionMemory connection_memory_{server_->threads.size(), resources_.environment.loop};
   io::LongWorkScheduler long_work_{resources_.environment};
   sql::NormalizedStatement normalized_;

@@ -1,5 +1,7 @@
 #include "aggregator/statistics.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 
 namespace twinleaf::aggregator {
@@ -25,9 +27,37 @@ uint64_t DurationHistogram::GetCount() const {
   return count;
 }
 
+void PhaseHistogram::Bucket::Add(const Bucket& other) {
+  count.Add(other.count.value());
+  for (size_t i = 0; i < kPhaseCount; ++i) nanoseconds[i].Add(other.nanoseconds[i].value());
+}
+
+PhaseTimes PhaseHistogram::Bucket::GetTimes() const {
+  PhaseTimes times;
+  for (size_t i = 0; i < kPhaseCount; ++i) times.durations[i] = Duration(nanoseconds[i].value());
+  return times;
+}
+
+void PhaseHistogram::Record(const PhaseTimes& times, Duration duration) {
+  Bucket& bucket = buckets[LatencyHistogram::FindBucket(duration) / kBucketWidth];
+  bucket.count.Add();
+  for (size_t i = 0; i < kPhaseCount; ++i) bucket.nanoseconds[i].Add(times.durations[i].count());
+}
+
+void PhaseHistogram::Add(const PhaseHistogram& other) {
+  for (size_t i = 0; i < buckets.size(); ++i) buckets[i].Add(other.buckets[i]);
+}
+
+PhaseHistogram::Bucket PhaseHistogram::SumBuckets() const {
+  Bucket sum;
+  for (const Bucket& bucket : buckets) sum.Add(bucket);
+  return sum;
+}
+
 void ServerStatistics::RecordStatement(StatementClass statement_class, Duration duration,
                                        const Status& status) {
-  statements[static_cast<size_t>(statement_class)].Record(duration);
+  statements[static_cast<size_t>(std::min(statement_class, StatementClass::kOther))].Record(
+      duration);
   if (status.ok()) return;
   const ErrorCode code = GetErrorCode(status);
   if (code == errors::kRetryable) {

@@ -4,7 +4,10 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <string_view>
 
+#include "aggregator/diagnostics/latency_histogram.h"
+#include "base/phase_times.h"
 #include "base/status.h"
 #include "base/time.h"
 
@@ -38,7 +41,38 @@ struct DurationHistogram {
   Counter total_nanoseconds;
 };
 
-enum class StatementClass : uint8_t { kRead, kWrite, kOther, kCount };
+// The time by phase of statements, in buckets by their duration. So it tells where a typical
+// statement spends its time, and where the slowest ones do.
+struct PhaseHistogram {
+  struct Bucket {
+    void Add(const Bucket& other);
+    PhaseTimes GetTimes() const;
+
+    Counter count;
+    std::array<Counter, kPhaseCount> nanoseconds;
+  };
+
+  // Each bucket covers this many of a LatencyHistogram, which is half a power of two.
+  static constexpr size_t kBucketWidth = 4;
+
+  // `index` can be the number of buckets.
+  static Duration GetLowerBound(size_t index) {
+    return LatencyHistogram::GetLowerBound(index * kBucketWidth);
+  }
+
+  void Record(const PhaseTimes& times, Duration duration);
+  void Add(const PhaseHistogram& other);
+  Bucket SumBuckets() const;
+
+  std::array<Bucket, LatencyHistogram::kBucketCount / kBucketWidth> buckets;
+};
+
+enum class StatementClass : uint8_t { kRead, kWrite, kOther, kCommit };
+inline constexpr auto kStatementClassNames =
+    std::to_array<std::string_view>({"read", "write", "other", "commit"});
+
+// By StatementClass.
+using PhaseHistograms = std::array<PhaseHistogram, kStatementClassNames.size()>;
 
 // The totals of one SQL thread since the start, or their sum over the threads.
 struct ServerStatistics {
@@ -46,7 +80,8 @@ struct ServerStatistics {
   uint64_t GetStatementCount() const;
   void Add(const ServerStatistics& other);
 
-  std::array<DurationHistogram, static_cast<size_t>(StatementClass::kCount)> statements;
+  // By StatementClass. A commit counts as kOther.
+  std::array<DurationHistogram, static_cast<size_t>(StatementClass::kCommit)> statements;
   Counter retryable_error_count;
   Counter unknown_outcome_count;
   Counter other_error_count;

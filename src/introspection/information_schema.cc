@@ -22,7 +22,7 @@ catalog::TablePointer FindVirtualTable(std::string_view database, std::string_vi
   }
   const std::string key = absl::AsciiStrToUpper(std::string(name));
   if (is_performance_schema && !key.starts_with("SESSION_") && !key.starts_with("GLOBAL_") &&
-      !key.starts_with("DATA_LOCK")) {
+      !key.starts_with("DATA_LOCK") && !key.starts_with("EVENTS_STATEMENTS_")) {
     return nullptr;
   }
   const auto& tables = GetInformationSchemaDatabase().tables;

@@ -37,10 +37,10 @@ enum class SessionTable : uint8_t {
   kGlobalStatus,
   // ID, USER, HOST, DB, COMMAND, TIME, STATE, INFO
   kProcessList,
-  // DB, STATEMENT, EXECUTIONS, ERRORS, TOTAL_ROWS, MEAN_PARTITIONS, TOTAL_MICROSECONDS,
-  // MEAN_MICROSECONDS, MAX_MICROSECONDS
-  kStatementStatistics,
   // server_tables.cc lists the columns of these.
+  kStatementStatistics,
+  kDigestSummaries,
+  kDeadlocks,
   kTransactions,
   kDataLocks,
   kDataLockWaits,

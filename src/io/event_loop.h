@@ -5,6 +5,7 @@
 
 #include "base/task.h"
 #include "base/time.h"
+#include "io/clock.h"
 
 namespace twinleaf::io {
 
@@ -16,6 +17,14 @@ struct DelayAllowance {
   // The requests that arrive within `delay`. By Little's law, this many may be held back at any
   // time, whichever they are. Zero under a light load.
   int request_count = 0;
+};
+
+// When the input of a loop's present iteration has arrived.
+struct PollWindow {
+  MonotonicTime end;  // When the poll returned.
+  // How long before `end` the input may have been waiting in its socket, because the loop was busy,
+  // stopped or between two polls.
+  Duration length{};
 };
 
 // Runs tasks one at a time on one thread. An iteration handles the ready I/O, timers and posted
@@ -54,6 +63,9 @@ class EventLoop {
   // Returns the present least time between two polls. I/O, timers and the tasks of other threads
   // can wait for that long.
   virtual Duration GetPollInterval() const { return {}; }
+
+  // `clock` is that of the loop's node.
+  virtual PollWindow GetPollWindow(const Clock& clock) const { return {clock.GetMonotonicTime()}; }
 
   // Summarizes the recent calls of AllowPollInterval().
   virtual DelayAllowance GetDelayAllowance() const { return {}; }

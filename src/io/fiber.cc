@@ -13,6 +13,7 @@
 #include "base/node_memory.h"
 #include "io/cpu_scheduler.h"
 #include "io/fiber_buffers.h"
+#include "io/phase_timer.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
@@ -140,6 +141,7 @@ class Fiber {
     idle_fibers.pop_back();
     fiber->task_ = std::move(task);
     fiber->work_class.reset();
+    fiber->phase_timer = nullptr;
     fiber->JoinGroup(group);
     fiber->Resume();
   }
@@ -170,8 +172,8 @@ class Fiber {
     if (!work_class) [[likely]] {
       return MakeResumeTask();
     }
-    return [&loop = loop(), work_class = *work_class, resume = MakeResumeTask()]() mutable {
-      loop.GetScheduler().Submit(work_class, std::move(resume));
+    return [&loop = loop(), work_class = *work_class, fiber = self_] {
+      if (!fiber->is_cancelled_) loop.GetScheduler().Submit(work_class, fiber->EnterQueue());
     };
   }
 
@@ -182,10 +184,23 @@ class Fiber {
     };
   }
 
+  // Like MakeResumeTask(), and counts the time until that task runs as a wait in the node's queue.
+  Task EnterQueue() const {
+    if (phase_timer == nullptr) return MakeResumeTask();
+    const Phase phase =
+        phase_timer->SwitchPhase(phase_timer->queue_phase(), phase_timer->GetTime());
+    return [fiber = self_, phase] {
+      if (fiber->is_cancelled_) return;
+      fiber->phase_timer->SwitchPhase(phase, fiber->phase_timer->GetTime());
+      fiber->Resume();
+    };
+  }
+
   EventLoop& loop() const { return *group_->loop_; }
   const char* stack() const { return stack_; }
 
   std::optional<WorkClass> work_class;
+  PhaseTimer* phase_timer = nullptr;
 
  private:
   static void RunTasks(context::transfer_t transfer) {
@@ -340,7 +355,7 @@ void YieldFiber() {
 
 void YieldFiber(WorkClass work_class) {
   Fiber& fiber = Fiber::GetCurrent();
-  fiber.loop().GetScheduler().SubmitSlice(work_class, fiber.MakeResumeTask());
+  fiber.loop().GetScheduler().SubmitSlice(work_class, fiber.EnterQueue());
   fiber.Suspend();
 }
 
@@ -373,6 +388,14 @@ void FiberBufferSize::GrowTo(size_t size) {
 
 size_t SumFiberBufferSizes() {
   return current_fiber == nullptr ? 0 : current_fiber->GetBufferTotal()->load();
+}
+
+PhaseTimer* FindPhaseTimer() {
+  return current_fiber == nullptr ? nullptr : current_fiber->phase_timer;
+}
+
+PhaseTimer* ExchangePhaseTimer(PhaseTimer* timer) {
+  return current_fiber == nullptr ? nullptr : std::exchange(current_fiber->phase_timer, timer);
 }
 
 size_t GetRemainingStackSize() {

@@ -16,6 +16,7 @@
 
 #include "base/errors.h"
 #include "monitoring/metrics.h"
+#include "monitoring/phase_report.h"
 #include "monitoring/status_page.h"
 #include "monitoring/status_report.h"
 
@@ -35,6 +36,11 @@ constexpr int kServiceUnavailable = 503;
 void Refuse(httplib::Response& response, const std::string& reason) {
   response.status = kServiceUnavailable;
   response.set_content(reason + "\n", "text/plain");
+}
+
+void SendJson(httplib::Response& response, const nlohmann::json& report) {
+  response.set_content(report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+                       "application/json");
 }
 
 // Blocks the listener while it is full, so that further connections take no file descriptors.
@@ -149,6 +155,7 @@ class ThreadedHttpServer final : public HttpServer {
     AddRoute("/metrics", &ThreadedHttpServer::ServeMetrics);
     if (sources.aggregator == nullptr) return;
     AddRoute("/status\\.json", &ThreadedHttpServer::ServeStatus);
+    AddRoute("/phases\\.json", &ThreadedHttpServer::ServePhases);
     AddFile("/", kStatusPageHtml, "text/html; charset=utf-8");
     AddFile("/status_page\\.css", kStatusPageStyle, "text/css");
     AddFile("/status_page\\.js", kStatusPageScript, "text/javascript");
@@ -263,6 +270,8 @@ class ThreadedHttpServer final : public HttpServer {
     if (!sources_.archivers.empty()) metrics.AddArchiveMetrics(sources_.archivers);
     if (sources_.aggregator != nullptr) {
       metrics.AddServerMetrics(sources_.aggregator->GetStatistics());
+      metrics.AddPhaseMetrics(*sources_.aggregator->GetPhaseHistograms(),
+                              sources_.aggregator->GetLatencyHistory().ListSlowLeaves());
       MonotonicTime sample_time;
       // The zeros of an aggregator that has not joined would mask the figures of the others.
       const auto status = FetchClusterStatus(&sample_time);
@@ -278,9 +287,16 @@ class ThreadedHttpServer final : public HttpServer {
     MonotonicTime sample_time;
     const std::optional<topology::ClusterStatus> status = FetchClusterStatus(&sample_time);
     if (!status) return Refuse(response, "the control loop does not respond");
-    const nlohmann::json report = BuildStatusReport(*status, sample_time);
-    response.set_content(report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-                         "application/json");
+    nlohmann::json report = BuildStatusReport(*status, sample_time);
+    report["latency"] = BuildLatencyReport(sources_.aggregator->GetLatencyHistory(),
+                                           sources_.environment.clock->GetMonotonicTime());
+    SendJson(response, report);
+  }
+
+  void ServePhases(httplib::Response& response) {
+    const std::optional<topology::ClusterMapPointer> map = FetchMap();
+    if (!map) return Refuse(response, "the control loop does not respond");
+    SendJson(response, BuildPhaseReport(*sources_.aggregator, **map));
   }
 
   NodeSources sources_;

@@ -17,7 +17,6 @@ void MetricSet::AddNodeMetrics(const topology::ClusterMap& map) {
 }
 
 void MetricSet::AddServerMetrics(const aggregator::ServerStatistics& statistics) {
-  constexpr const char* kClassNames[] = {"read", "write", "other"};
   constexpr auto& kBounds = aggregator::DurationHistogram::kUpperBoundsMicroseconds;
   const auto add_histogram = [&](const char* name, const char* help,
                                  const aggregator::DurationHistogram& source,
@@ -33,7 +32,8 @@ void MetricSet::AddServerMetrics(const aggregator::ServerStatistics& statistics)
   };
   for (size_t i = 0; i < statistics.statements.size(); ++i) {
     add_histogram("statement_duration_seconds", "The duration of statements.",
-                  statistics.statements[i], {{"class", kClassNames[i]}});
+                  statistics.statements[i],
+                  {{"class", std::string(aggregator::kStatementClassNames[i])}});
   }
   add_histogram("binlog_lag_seconds",
                 "The time from a commit until a reader of the binary log is sent it.",
@@ -58,6 +58,28 @@ void MetricSet::AddServerMetrics(const aggregator::ServerStatistics& statistics)
   AddCounter("connections_refused_total", "Client connections that were refused.",
              statistics.refused_connection_count.value());
   AddCounter("login_failures_total", "Logins that failed.", statistics.failed_login_count.value());
+}
+
+void MetricSet::AddPhaseMetrics(const aggregator::PhaseHistograms& histograms,
+                                const std::vector<aggregator::SlowLeaf>& slow_leaves) {
+  for (size_t i = 0; i < histograms.size(); ++i) {
+    const std::string class_name(aggregator::kStatementClassNames[i]);
+    const aggregator::PhaseHistogram::Bucket sum = histograms[i].SumBuckets();
+    AddCounter("statements_total", "Statements that have ended.", sum.count.value(),
+               {{"class", class_name}});
+    for (size_t phase = 0; phase < kPhaseCount; ++phase) {
+      AddCounter("statement_phase_seconds_total", "The time of those statements, by phase.",
+                 sum.nanoseconds[phase].value() / 1e9,
+                 {{"class", class_name}, {"phase", std::string(kPhaseNames[phase])}});
+    }
+  }
+  for (const aggregator::SlowLeaf& leaf : slow_leaves) {
+    AddGauge("slow_leaf_delay_seconds",
+             "The mean delay of the requests of a leaf that is much slower than the others.",
+             std::chrono::duration<double>(leaf.delay).count(),
+             {{"leaf", leaf.name},
+              {"phase", std::string(kPhaseNames[static_cast<size_t>(leaf.phase)])}});
+  }
 }
 
 void MetricSet::AddClusterMetrics(const topology::ClusterStatus& status) {
@@ -116,8 +138,15 @@ void MetricSet::AddLeafMetrics(const topology::ClusterStatus& status) {
              health.is_write_stalled(), labels);
     AddCounter("leaf_requests_total", "Requests that the leaf has answered.",
                leaf.load.request_count(), labels);
-    AddCounter("leaf_request_seconds_total", "The time from their arrival to their answer.",
-               leaf.load.total_duration_microseconds() / 1e6, labels);
+    AddCounter("leaf_request_seconds_total",
+               "The time from their arrival to their answer, without waits for the replica.",
+               leaf.GetOwnMicroseconds() / 1e6, labels);
+    for (const Phase phase : kLeafPhases) {
+      auto phase_labels = labels;
+      phase_labels.push_back({"phase", std::string(kPhaseNames[static_cast<size_t>(phase)])});
+      AddCounter("leaf_phase_seconds_total", "The time of those requests, by phase.",
+                 leaf.GetPhaseMicroseconds(phase) / 1e6, phase_labels);
+    }
     AddCounter("leaf_shed_requests_total", "Requests that the leaf refused under overload.",
                leaf.load.shed_request_count(), labels);
     for (const auto& [cause, count] : leaf.load.refusal_counts()) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "aggregator/diagnostics/latency_history.h"
 #include "aggregator/statistics.h"
 #include "archive/statistics.h"
 #include "topology/cluster_status.h"
@@ -18,6 +19,8 @@ class MetricSet {
  public:
   void AddNodeMetrics(const topology::ClusterMap& map);
   void AddServerMetrics(const aggregator::ServerStatistics& statistics);
+  void AddPhaseMetrics(const aggregator::PhaseHistograms& histograms,
+                       const std::vector<aggregator::SlowLeaf>& slow_leaves);
   void AddClusterMetrics(const topology::ClusterStatus& status);
   void AddLeafMetrics(const topology::ClusterStatus& status);
   void AddArchiveMetrics(const std::vector<const archive::Statistics*>& archivers);

@@ -28,7 +28,8 @@ json DescribeLeaf(const LeafSummary& leaf) {
       {"single_copy_count", leaf.single_copy_count},
       {"rebuild_fraction", leaf.copy_count == 0 ? 1 : leaf.completed_copy_count / leaf.copy_count},
       {"request_count", leaf.load.request_count()},
-      {"request_microseconds", leaf.load.total_duration_microseconds()},
+      {"request_microseconds", leaf.GetOwnMicroseconds()},
+      {"replication_microseconds", leaf.GetPhaseMicroseconds(Phase::kReplication)},
       {"shed_request_count", leaf.load.shed_request_count()}};
 }
 

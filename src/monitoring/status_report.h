@@ -5,6 +5,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "base/phase_times.h"
 #include "base/time.h"
 #include "topology/cluster_status.h"
 
@@ -12,6 +13,15 @@ namespace twinleaf::monitoring {
 
 // One leaf's share of a ClusterStatus.
 struct LeafSummary {
+  uint64_t GetPhaseMicroseconds(Phase phase) const {
+    const int index = static_cast<int>(phase);
+    return index < load.phase_microseconds_size() ? load.phase_microseconds(index) : 0;
+  }
+  // A wait for replication is the partner's delay, so this omits it.
+  uint64_t GetOwnMicroseconds() const {
+    return load.total_duration_microseconds() - GetPhaseMicroseconds(Phase::kReplication);
+  }
+
   const topology::Node* node = nullptr;
   bool is_reachable = false;
   uint32_t copy_count = 0;

@@ -38,6 +38,9 @@ class PrimaryObserver {
   // The partition must not serve. Its uncommitted records may or may not commit elsewhere.
   virtual void HandlePrimaryStopped(PartitionId partition) = 0;
 
+  // The records up to `lsn` are durable on this leaf. That only serves to measure time.
+  virtual void HandleLogSynced(PartitionId /*partition*/, Lsn /*lsn*/) {}
+
   // The records up to `lsn` are durable on every in-sync copy and applied to the row store. The
   // protocol appends empty records of its own, so the observer's LSNs are not consecutive.
   virtual void HandleCommitted(PartitionId partition, Lsn lsn) = 0;

@@ -36,6 +36,10 @@ ClusterStatus ClusterStatus::Create(ClusterMapPointer map, const std::vector<Nod
       sum.set_total_duration_microseconds(sum.total_duration_microseconds() +
                                           shard.total_duration_microseconds());
       sum.set_shed_request_count(sum.shed_request_count() + shard.shed_request_count());
+      for (int i = 0; i < shard.phase_microseconds_size(); ++i) {
+        if (i == sum.phase_microseconds_size()) sum.add_phase_microseconds(0);
+        sum.set_phase_microseconds(i, sum.phase_microseconds(i) + shard.phase_microseconds(i));
+      }
       for (const auto& [cause, count] : shard.refusal_counts()) {
         (*sum.mutable_refusal_counts())[cause] += count;
       }

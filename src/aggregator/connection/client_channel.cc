@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "io/phase_timer.h"
 #include "mysql/response.h"
 
 namespace twinleaf::aggregator {
@@ -128,6 +129,7 @@ void ClientChannel::HandleClose(const Status& /*reason*/) { Close(); }
 Status ClientChannel::ReadMessage(std::string* message) {
   awaited_message_ = message;
   SetInputPaused(false);
+  const io::PhaseScope phase(Phase::kClientWait);
   while (awaited_message_ != nullptr && !is_closed_) event_.Wait();
   awaited_message_ = nullptr;
   return CheckOpen();
@@ -137,6 +139,7 @@ Status ClientChannel::WaitForOutputSpace() {
   MemoryReservation output_memory;
   output_memory.ForceResize(stream_->GetPendingOutputSize());
   is_awaiting_space_ = true;
+  const io::PhaseScope phase(Phase::kClientWait);
   while (IsOutputFull() && !is_closed_) event_.Wait();
   is_awaiting_space_ = false;
   return CheckOpen();

@@ -188,6 +188,7 @@ void ClientConnection::Describe(Process* process) const {
 }
 
 void ClientConnection::HandleExchange() {
+  arrival_time_ = thread_->environment().loop->GetPollWindow(*thread_->environment().clock).end;
   is_command_interrupted_ = false;
   if (!thread_->connection_memory().IsReserveFull() || !session_ ||
       !ExceedsCommandLimit(fibers_->size() + 1) || &ChooseQueue() == &fibers_->urgent) [[likely]] {
@@ -479,7 +480,7 @@ template <typename Execute>
 Status ClientConnection::RunStatement(ResultWriter& result, const std::string_view& remaining_text,
                                       Execute execute) {
   Session& session = *session_;
-  session.BeginStatement();
+  session.BeginStatement(std::exchange(arrival_time_, MonotonicTime::max()));
   session.transaction().set_statement_start_time(session.start_time());
   Status status = session.table_locks().CheckValidity();
   if (status.ok()) status = execute();

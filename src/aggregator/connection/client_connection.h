@@ -117,6 +117,8 @@ class ClientConnection final : private ClientChannel::Handler {
   Task destroy_;
   Status abort_reason_;
   ClientChannel channel_;
+  // Of the present command, until its first statement begins.
+  MonotonicTime arrival_time_ = MonotonicTime::max();
   std::string nonce_;
   uint32_t id_;
   uint32_t capabilities_;

@@ -31,6 +31,11 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
     for (const auto& [id, connection] : connections_) connection->HandleTick();
     thread_.connection_memory().UpdateReservation(fibers_.size());
     thread_.user_locks().CompletePendingReleases(thread_.control());
+    LatencyHistory& history = thread_.server().latency_history;
+    history.AddLeafRoundTrips(thread_.data_client().TakeLeafRoundTrips());
+    if (index_ != 0) return;
+    history.EndInterval(*thread_.server().SumPhaseHistograms(), *thread_.control().GetMap(),
+                        thread_.GetTime());
   });
   thread_.control().AddMapListener([connections = weak_factory_.GetPointer()] {
     if (!connections) return;
@@ -144,7 +149,11 @@ PeerReply ConnectionSet::HandlePeerRequest(const PeerRequest& request) {
   };
   PeerReply reply;
   if (request.kind() == PeerRequest::LIST_STATEMENT_SHAPES) {
-    thread_.statements().ListShapes(&reply);
+    thread_.statement_statistics().ListShapes(thread_.GetTime(), reply);
+  } else if (request.kind() == PeerRequest::RESET_STATEMENT_SHAPES) {
+    thread_.statement_statistics().Reset();
+  } else if (request.kind() == PeerRequest::LIST_DEADLOCK_VICTIMS) {
+    thread_.statement_statistics().ListVictims(reply);
   } else if (request.kind() == PeerRequest::FIND_USER_LOCK) {
     UserLockTable& table = thread_.user_locks();
     table.min_map_version = std::max(table.min_map_version, request.map_version());

@@ -8,25 +8,6 @@
 
 namespace twinleaf::aggregator {
 
-void SetFanOutAdvice(const planner::FanOutAdvice& advice, uint64_t catalog_version,
-                     StatementShape& shape) {
-  // The shape without a text stands for many statements.
-  if (shape.text().empty()) return;
-  shape.set_catalog_version(catalog_version);
-  if (shape.fan_out().cause() == advice.cause) return;
-  shape.clear_fan_out();
-  if (advice.cause.empty()) return;
-  shape.mutable_fan_out()->set_cause(advice.cause);
-  shape.mutable_fan_out()->set_suggested_ddl(advice.suggested_ddl);
-}
-
-void CountFanOut(uint64_t target_count, Session& session, StatementShape& shape) {
-  if (target_count < session.thread().data_client().GetPartitionCount()) return;
-  StatementShape::FanOut& fan_out = *shape.mutable_fan_out();
-  fan_out.set_execution_count(fan_out.execution_count() + 1);
-  fan_out.set_partition_count(fan_out.partition_count() + target_count);
-}
-
 std::vector<Row> ListFanOutStatements(std::span<const PeerReply> replies) {
   std::map<std::pair<std::string, std::string>, std::vector<const StatementShape*>> groups;
   for (const PeerReply& reply : replies) {

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -10,6 +11,7 @@
 #include <string>
 #include <utility>
 
+#include "aggregator/diagnostics/table_values.h"
 #include "base/errors.h"
 #include "execution/table_codec.h"
 #include "types/format.h"
@@ -96,15 +98,6 @@ void VisitWaits(const TransactionMap& transactions, Visitor visit) {
       for (const BranchReport::Blocker& blocker : branch.blockers()) visit(branch, blocker);
     }
   }
-}
-
-// Returns the session's local time of `age` ago.
-Value FormatPastTime(const Session& session, Duration age) {
-  const auto time = session.thread().environment().clock->GetWallTime() - age;
-  return Value::String(FormatValue(
-      Value::Timestamp(DateTime::FromEpochMicroseconds(time.time_since_epoch() / microseconds(1))
-                           .value_or(DateTime())),
-      DataType::Temporal(TypeId::kTimestamp, kMaxFractionalDigits), session.settings().time_zone));
 }
 
 Value FormatStartTime(const Session& session, const Transaction& transaction) {
@@ -305,6 +298,63 @@ StatusOr<std::vector<Row>> ListLockWaitDetails(Session& session) {
     }
     rows.push_back(std::move(row));
   });
+  return rows;
+}
+
+StatusOr<std::vector<Row>> ListDeadlocks(Session& session) {
+  constexpr size_t kMaxDeadlockCount = 1000;
+  TL_RETURN_IF_ERROR(session.ConfirmAccount());
+  TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kProcess));
+  if (session.thread().GetClusterVersion() < cluster_version::kPeakLoad) {
+    return MakeUnsupportedError("the table of deadlocks before FINALIZE UPGRADE");
+  }
+  topology::LockQuery query;
+  query.set_lists_deadlocks(true);
+  const PeerService::LockReports leaves = session.thread().peers().QueryLeafLocks(query);
+  if (!leaves.is_complete) AddWarning(session, "a node that did not answer");
+  std::vector<const topology::DeadlockReport*> deadlocks;
+  for (const topology::LockReport& report : leaves.reports) {
+    for (const topology::DeadlockReport& deadlock : report.deadlocks())
+      deadlocks.push_back(&deadlock);
+  }
+  std::ranges::stable_sort(deadlocks, {}, &topology::DeadlockReport::age_microseconds);
+  deadlocks.resize(std::min(deadlocks.size(), kMaxDeadlockCount));
+
+  PeerRequest request;
+  request.set_kind(PeerRequest::LIST_DEADLOCK_VICTIMS);
+  std::map<uint64_t, DeadlockVictim> victims;  // By transaction number.
+  for (const PeerReply& reply : AskAllThreads(request, session)) {
+    for (const DeadlockVictim& victim : reply.deadlock_victims()) {
+      victims[victim.transaction_number()] = victim;
+    }
+  }
+
+  const LockTargetResolver resolver(session);
+  std::vector<Row> rows;
+  for (const topology::DeadlockReport* deadlock : deadlocks) {
+    const BranchReport& branch = deadlock->victim();
+    const LockTarget target = resolver.Resolve(branch.awaited_lock());
+    std::vector<uint64_t> blocker_numbers;
+    for (const auto& blocker : branch.blockers())
+      blocker_numbers.push_back(blocker.transaction_number());
+    Row row = {FormatPastTime(session, microseconds(deadlock->age_microseconds())),
+               Value::Uint(branch.transaction_number()),
+               target.database,
+               target.table,
+               Value::Uint(branch.partition_id()),
+               target.index,
+               FormatLockMode(branch.awaited_lock()),
+               target.key,
+               Value::String(fmt::to_string(fmt::join(blocker_numbers, ","))),
+               branch.blockers().empty() ? Value() : FormatLockMode(branch.blockers(0).lock())};
+    if (const auto found = victims.find(branch.transaction_number()); found != victims.end()) {
+      const DeadlockVictim& victim = found->second;
+      row.insert(row.end(), {Value::String(victim.is_restarted() ? "RESTARTED" : "ROLLED BACK"),
+                             Value::Uint(victim.connection_id()), Value::String(victim.account()),
+                             MakeOptionalString(victim.shape())});
+    }
+    rows.push_back(std::move(row));
+  }
   return rows;
 }
 

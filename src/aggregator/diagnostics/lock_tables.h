@@ -17,6 +17,7 @@ StatusOr<std::vector<Row>> ListTransactions(Session& session);     // innodb_trx
 StatusOr<std::vector<Row>> ListDataLocks(Session& session);        // data_locks
 StatusOr<std::vector<Row>> ListDataLockWaits(Session& session);    // data_lock_waits
 StatusOr<std::vector<Row>> ListLockWaitDetails(Session& session);  // innodb_lock_waits
+StatusOr<std::vector<Row>> ListDeadlocks(Session& session);        // deadlocks
 
 }  // namespace twinleaf::aggregator
 

@@ -7,7 +7,7 @@ namespace twinleaf::aggregator {
 
 // Logs the running statement of `session` without its literals, if the global slow_query_log is on.
 // `shape` is null for a statement that has no plan.
-void LogSlowStatement(const Session& session, const StatementShape* shape, Duration duration,
+void LogSlowStatement(const Session& session, const Shape* shape, const io::PhaseTimer& timer,
                       const Status& status, const ResultWriter& result);
 
 }  // namespace twinleaf::aggregator

@@ -93,14 +93,19 @@ WallTime Session::GetStatementTime() const {
   return *statement_time_;
 }
 
-void Session::BeginStatement() {
+void Session::BeginStatement(MonotonicTime arrival_time) {
   PinMetadata();
   // The visibility of definitions depends on the account too. This call sends no request.
   if (identity_.unconfirmed_credentials && thread_->HasConfirmedAccounts()) [[unlikely]] {
     ConfirmAccount().IgnoreError();
   }
   set_shape(nullptr, StatementClass::kOther);
+  partition_access_count_ = read_row_count_ = 0;
   start_time_ = thread_->GetTime();
+  timer_.emplace(thread_->environment().clock, Phase::kAggregatorQueue,
+                 std::min(arrival_time, start_time_));
+  timer_->SwitchPhase(Phase::kAggregatorExecution, start_time_);
+  outer_timer_ = io::ExchangePhaseTimer(&*timer_);
   statement_time_.reset();
   time_slice_ = {};
   deadline_ = MonotonicTime::max();
@@ -108,21 +113,41 @@ void Session::BeginStatement() {
   has_assigned_insert_id_ = false;
 }
 
-void Session::EndStatement(const Status& status, const ResultWriter& result) {
-  const Duration duration = thread_->GetTime() - start_time_;
+void Session::RecordStatement(const Status& status, const ResultWriter& result) {
+  const MonotonicTime now = thread_->GetTime();
+  const PhaseTimes times = timer_->GetTimes(now);
+  const Duration duration = times.GetTotal();
   thread_->statistics().RecordStatement(statement_class_, duration, status);
-  time_slice_.EndStatement(thread_->long_work());
+  thread_->phase_histograms()[static_cast<size_t>(statement_class_)].Record(times, duration);
   if (duration > settings().long_query_time) [[unlikely]] {
-    LogSlowStatement(*this, shape_, duration, status, result);
+    LogSlowStatement(*this, shape_.get(), *timer_, status, result);
   }
-  if (shape_ != nullptr) {
-    const uint64_t nanoseconds = duration.count();
-    shape_->set_execution_count(shape_->execution_count() + 1);
-    shape_->set_error_count(shape_->error_count() + !status.ok());
-    shape_->set_row_count(shape_->row_count() + result.row_count() + result.affected_row_count);
-    shape_->set_total_nanoseconds(shape_->total_nanoseconds() + nanoseconds);
-    shape_->set_max_nanoseconds(std::max(shape_->max_nanoseconds(), nanoseconds));
+  if (const uint64_t number = transaction_.data().TakeDeadlockVictimNumber()) [[unlikely]] {
+    DeadlockVictim victim;
+    victim.set_transaction_number(number);
+    victim.set_connection_id(identity_.connection_id);
+    victim.set_account(account_name_);
+    if (shape_ != nullptr) victim.set_shape(shape_->text);
+    victim.set_is_restarted(!HasErrorCode(status, errors::kRetryable));
+    thread_->statement_statistics().RecordVictim(std::move(victim));
   }
+  if (shape_ == nullptr) return;
+  const bool is_fan_out = !shape_->fan_out_advice.cause.empty() &&
+                          partition_access_count_ >= thread_->data_client().GetPartitionCount();
+  thread_->statement_statistics().RecordExecution(shape_, account_name_, account_hash_,
+                                                  {.execution_count = 1,
+                                                   .error_count = !status.ok(),
+                                                   .warning_count = evaluation_.warnings.count(),
+                                                   .sent_row_count = result.row_count(),
+                                                   .affected_row_count = result.affected_row_count,
+                                                   .read_row_count = read_row_count_,
+                                                   .partition_count = partition_access_count_},
+                                                  is_fan_out, times, now);
+}
+
+void Session::EndStatement(const Status& status, const ResultWriter& result) {
+  RecordStatement(status, result);
+  time_slice_.EndStatement(thread_->long_work());
   row_count_ = status.ok() && !result.has_rows() ? result.affected_row_count : -1;
   found_row_count_ = result.found_row_count.value_or(found_row_count_);
   if (!status.ok()) last_error_ = status;
@@ -147,6 +172,7 @@ void Session::EndCommand(const Status& status) {
   statement_text_ = {};
   prepared_settings_ = nullptr;
   compiler_.EndStatement();
+  io::ExchangePhaseTimer(outer_timer_);
   metadata_.reset();
 }
 

@@ -18,6 +18,7 @@
 #include "aggregator/statements/statement_compiler.h"
 #include "expression/evaluation_context.h"
 #include "io/fiber.h"
+#include "io/phase_timer.h"
 #include "io/tls_stream.h"
 #include "planner/planner.h"
 
@@ -98,7 +99,8 @@ class Session final : public expression::SessionAccess,
   WallTime GetStatementTime() const;
 
   bool IsInStatement() const { return metadata_ != nullptr; }
-  void BeginStatement();
+  // The time since `arrival_time` counts as a wait in the aggregator's queue.
+  void BeginStatement(MonotonicTime arrival_time = MonotonicTime::max());
   void EndStatement(const Status& status, const ResultWriter& result);
 
   // Runs `command`, which needs the statement's state but does not count as a statement.
@@ -140,10 +142,15 @@ class Session final : public expression::SessionAccess,
   // `text` is what SHOW PROCESSLIST reports; it must stay valid until EndStatement().
   void set_statement_text(std::string_view text) { statement_text_ = text; }
   void set_deadline(MonotonicTime deadline) { deadline_ = deadline; }
-  // Adds the statement to `*shape` when it ends.
-  void set_shape(StatementShape* shape, StatementClass statement_class) {
-    shape_ = shape;
+  // Adds the statement to the statistics of `shape`, unless that is null, when it ends.
+  void set_shape(ShapePointer shape, StatementClass statement_class) {
+    shape_ = std::move(shape);
     statement_class_ = statement_class;
+  }
+  // For the statistics of that shape.
+  void CountAccesses(uint64_t partition_count, uint64_t read_row_count) {
+    partition_access_count_ += partition_count;
+    read_row_count_ += read_row_count;
   }
 
   // Moves the statement to the thread's metadata.
@@ -240,6 +247,7 @@ class Session final : public expression::SessionAccess,
   };
 
   Status StoreUserVariable(std::string_view name, UserVariable variable);
+  void RecordStatement(const Status& status, const ResultWriter& result);
   void EndCommand(const Status& status);
   // Returns false, and may replace `*error`, if the statement has failed for good.
   bool PrepareRetry(RetryCounts& counts, Status* error);
@@ -282,9 +290,14 @@ class Session final : public expression::SessionAccess,
   uint64_t account_version_ = 0;                 // Of the metadata that holds `account_`.
   std::string_view statement_text_;
   const PreparedSettings* prepared_settings_ = nullptr;
-  StatementShape* shape_ = nullptr;
+  ShapePointer shape_;
+  uint64_t partition_access_count_ = 0;
+  uint64_t read_row_count_ = 0;
+  const uint64_t account_hash_ = std::hash<std::string>()(account_name_);
   StatementClass statement_class_ = StatementClass::kOther;
   MonotonicTime start_time_;
+  std::optional<io::PhaseTimer> timer_;             // The fiber's, during a statement.
+  io::PhaseTimer* outer_timer_ = nullptr;           // The fiber's before the statement.
   mutable std::optional<WallTime> statement_time_;  // Read from the clock at its first use.
   io::TimeSlice time_slice_;
   MonotonicTime deadline_;

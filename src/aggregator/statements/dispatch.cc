@@ -5,7 +5,6 @@
 #include <utility>
 #include <variant>
 
-#include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/statements/long_insert.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/variable_hints.h"
@@ -247,10 +246,11 @@ StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::st
   session.thread().statistics().planned_statement_count.Add();
   TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> plan,
                       session.compiler().Plan(statement, context));
-  StatementCache& cache = session.thread().statements();
-  plan->shape = cache.FindShape(context.database, text, dialect);
+  const auto shape = std::make_shared<Shape>(context.database, text, dialect);
+  shape->fan_out_advice = plan->fan_out_advice;
+  shape->catalog_version = context.catalog->version();
+  plan->shape = shape;
   if (plan->guessed_plan != nullptr) plan->guessed_plan->shape = plan->shape;
-  SetFanOutAdvice(plan->fan_out_advice, context.catalog->version(), *plan->shape);
   plan->is_cacheable &=
       statement.parameter_count == context.parameters.size() + plan->parameter_types.size();
   CachePlan(key, context, plan, session);

@@ -1,12 +1,13 @@
 #include "aggregator/statements/generated_tables.h"
 
 #include <algorithm>
-#include <map>
 #include <string>
 
 #include "aggregator/accounts/privilege_tables.h"
 #include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/diagnostics/lock_tables.h"
+#include "aggregator/diagnostics/statement_tables.h"
+#include "aggregator/diagnostics/table_values.h"
 #include "base/errors.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/maintenance/schema_version_check.h"
@@ -48,19 +49,6 @@ std::vector<Row> ListStatus(const Session& session) {
   return rows;
 }
 
-std::vector<PeerReply> AskAllThreads(const PeerRequest& request, Session& session) {
-  PeerService::Replies answers = session.thread().peers().Broadcast(request);
-  if (!answers.is_complete) {
-    session.evaluation().warnings.Add(
-        MakeError(errors::kInternal, "The result omits an aggregator that did not answer"));
-  }
-  return std::move(answers.replies);
-}
-
-Value MakeOptionalString(std::string_view text) {
-  return text.empty() ? Value::Null() : Value::String(text);
-}
-
 std::string_view DescribeState(const Process& process) {
   if (process.waits_for_table_lock()) return "Waiting for table metadata lock";
   return process.is_running() ? "executing" : "";
@@ -82,48 +70,6 @@ std::vector<Row> ListProcesses(Session& session) {
     }
   }
   std::ranges::sort(rows, {}, [](const Row& row) { return row[0].GetUint(); });
-  return rows;
-}
-
-StatusOr<std::vector<PeerReply>> ListShapes(Session& session) {
-  TL_RETURN_IF_ERROR(session.ConfirmAccount());
-  TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kProcess));
-  PeerRequest request;
-  request.set_kind(PeerRequest::LIST_STATEMENT_SHAPES);
-  return AskAllThreads(request, session);
-}
-
-// Sums the shapes of all threads, and puts the one that took the most time first.
-StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
-  TL_ASSIGN_OR_RETURN(const std::vector<PeerReply> replies, ListShapes(session));
-  std::map<std::pair<std::string, std::string>, StatementShape> sums;
-  for (const PeerReply& reply : replies) {
-    for (const StatementShape& shape : reply.shapes()) {
-      StatementShape& sum = sums[{shape.database(), shape.text()}];
-      sum.set_execution_count(sum.execution_count() + shape.execution_count());
-      sum.set_error_count(sum.error_count() + shape.error_count());
-      sum.set_row_count(sum.row_count() + shape.row_count());
-      sum.set_read_row_count(sum.read_row_count() + shape.read_row_count());
-      sum.set_partition_count(sum.partition_count() + shape.partition_count());
-      sum.set_total_nanoseconds(sum.total_nanoseconds() + shape.total_nanoseconds());
-      sum.set_max_nanoseconds(std::max(sum.max_nanoseconds(), shape.max_nanoseconds()));
-    }
-  }
-  std::vector<Row> rows;
-  for (const auto& [key, sum] : sums) {
-    const uint64_t microseconds = sum.total_nanoseconds() / 1000;
-    const uint64_t success_count = std::max<uint64_t>(sum.execution_count() - sum.error_count(), 1);
-    rows.push_back({MakeOptionalString(key.first), MakeOptionalString(key.second),
-                    Value::Uint(sum.execution_count()), Value::Uint(sum.error_count()),
-                    Value::Uint(sum.row_count()),
-                    Value::Uint((sum.partition_count() + success_count / 2) / success_count),
-                    Value::Uint(microseconds),
-                    Value::Uint(microseconds / std::max<uint64_t>(sum.execution_count(), 1)),
-                    Value::Uint(sum.max_nanoseconds() / 1000), Value::Uint(sum.read_row_count())});
-  }
-  constexpr size_t kTotalTimeColumn = 6;
-  std::ranges::stable_sort(rows, std::greater(),
-                           [](const Row& row) { return row[kTotalTimeColumn].GetUint(); });
   return rows;
 }
 
@@ -220,8 +166,12 @@ StatusOr<std::vector<Row>> GeneratedTableReader::ListRows(SessionTable table) {
       return ListStatus(*session_);
     case SessionTable::kStatementStatistics:
       return ListStatementStatistics(*session_);
+    case SessionTable::kDigestSummaries:
+      return ListDigestSummaries(*session_);
+    case SessionTable::kDeadlocks:
+      return ListDeadlocks(*session_);
     case SessionTable::kFanOutStatements: {
-      TL_ASSIGN_OR_RETURN(const std::vector<PeerReply> replies, ListShapes(*session_));
+      TL_ASSIGN_OR_RETURN(const std::vector<PeerReply> replies, CollectShapes(*session_));
       return ListFanOutStatements(replies);
     }
     case SessionTable::kTransactions:

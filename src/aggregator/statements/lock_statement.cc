@@ -238,6 +238,11 @@ Status ExecuteStatement(const sql::FlushStatement& statement, const Request& req
 Status ExecuteStatement(const sql::TransactionStatement& statement, const Request& request) {
   TableLocks& table_locks = request.session.table_locks();
   TransactionControl& transaction = request.session.transaction();
+  if (statement.kind == sql::TransactionStatement::Kind::kCommit) {
+    // Each thread has its own, so that no reference count is shared between cores.
+    thread_local const auto shape = std::make_shared<const Shape>("", "COMMIT", sql::Dialect());
+    request.session.set_shape(shape, StatementClass::kCommit);
+  }
   const bool begins =
       statement.kind == sql::TransactionStatement::Kind::kBegin || statement.and_chain;
   if (!begins || !table_locks.Holds(TableLockKind::kTables)) [[likely]] {

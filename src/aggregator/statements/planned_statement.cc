@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "access/retry_reason.h"
-#include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/session/table_accesses.h"
 #include "aggregator/statements/error_redaction.h"
 #include "aggregator/statements/generated_tables.h"
@@ -446,12 +445,7 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
   }
   TL_ASSIGN_OR_RETURN(const execution::StatementResult outcome,
                       ExecutePlan(plan, request, &request.result));
-  if (plan.shape != nullptr) {
-    plan.shape->set_partition_count(plan.shape->partition_count() + outcome.partition_access_count);
-    plan.shape->set_read_row_count(plan.shape->read_row_count() + outcome.read_row_count);
-    if (plan.shape->has_fan_out())
-      CountFanOut(outcome.partition_access_count, session, *plan.shape);
-  }
+  session.CountAccesses(outcome.partition_access_count, outcome.read_row_count);
   if (plan.is_query) {
     request.result.EndRows();
     request.result.found_row_count =

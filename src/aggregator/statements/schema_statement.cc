@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "aggregator/diagnostics/statement_tables.h"
 #include "aggregator/statements/account_backup.h"
 #include "aggregator/statements/analyze_statement.h"
 #include "aggregator/statements/handlers.h"
@@ -310,6 +311,10 @@ Status ExecuteStatement(const sql::DdlStatement& original, const Request& reques
   const sql::DdlStatement statement = IsLatin1(session.settings().plan.connection_collation)
                                           ? AddLatin1Introducers(original)
                                           : original;
+  if (const auto* truncate = std::get_if<sql::TruncateTable>(&statement.command);
+      truncate != nullptr && IsStatementStatisticsTable(truncate->table, session)) {
+    return ResetStatementStatistics(session);
+  }
   if (ConcernsTemporaryTable(statement, session))
     return ExecuteTemporaryTableStatement(statement, request);
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(

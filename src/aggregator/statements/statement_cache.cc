@@ -1,7 +1,6 @@
 #include "aggregator/statements/statement_cache.h"
 
 #include "aggregator/statements/statement_compiler.h"
-#include "sql/lexer.h"
 #include "sql/parser.h"
 
 namespace twinleaf::aggregator {
@@ -9,33 +8,6 @@ namespace {
 
 constexpr size_t kMaxPlanCacheSize = size_t{64} << 20;
 constexpr size_t kMaxPreparedTextSize = size_t{1} << 20;
-constexpr size_t kMaxShapeCount = 1000;
-constexpr size_t kMaxShapeSize = 1024;
-
-// Replaces literals with `?`, and drops comments and all but the first element of literal lists.
-std::string FormatShape(std::string_view text, sql::Dialect dialect) {
-  std::string shape;
-  sql::Lexer lexer(text, dialect);
-  const char* previous_end = nullptr;
-  while (shape.size() < kMaxShapeSize) {
-    const sql::Token token = lexer.ReadToken();
-    if (token.kind == sql::TokenKind::kEnd || token.kind == sql::TokenKind::kInvalid) break;
-    if (token.text == ";") break;
-    if (!shape.empty() && token.text.data() != previous_end && token.text != "," &&
-        token.text != ")" && !shape.ends_with('(')) {
-      shape.push_back(' ');
-    }
-    previous_end = token.text == "," ? nullptr : token.text.data() + token.text.size();
-    const bool is_literal = token.kind != sql::TokenKind::kWord &&
-                            token.kind != sql::TokenKind::kIdentifier &&
-                            token.kind != sql::TokenKind::kSymbol;
-    shape.append(is_literal ? "?" : token.text.substr(0, kMaxShapeSize));
-    if (shape.ends_with("(?, ?")) shape.replace(shape.size() - 4, 4, "...");
-    if (shape.ends_with("(..., ?")) shape.resize(shape.size() - 3);
-    if (shape.ends_with("(...), (...)")) shape.resize(shape.size() - 7);
-  }
-  return shape;
-}
 
 }  // namespace
 
@@ -83,24 +55,6 @@ StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::strin
   recent_texts_.push_back(prepared);
   recent_text_size_ += text.size() + kPreparedStatementOverhead;
   return prepared;
-}
-
-StatementShape* StatementCache::FindShape(std::string_view database, std::string_view text,
-                                          sql::Dialect dialect) {
-  std::pair<std::string, std::string> key(database, FormatShape(text, dialect));
-  if (shapes_.size() >= kMaxShapeCount && !shapes_.contains(key)) key = {};
-  const auto [entry, is_new] = shapes_.try_emplace(key);
-  if (is_new) {
-    entry->second.set_database(key.first);
-    entry->second.set_text(key.second);
-  }
-  return &entry->second;
-}
-
-void StatementCache::ListShapes(PeerReply* reply) const {
-  for (const auto& [key, shape] : shapes_) {
-    if (shape.execution_count() > 0) *reply->add_shapes() = shape;
-  }
 }
 
 }  // namespace twinleaf::aggregator

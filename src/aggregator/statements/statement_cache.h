@@ -2,7 +2,6 @@
 #define TWINLEAF_AGGREGATOR_STATEMENTS_STATEMENT_CACHE_H_
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include <cstdint>
 #include <memory>
@@ -11,7 +10,7 @@
 #include <vector>
 
 #include "aggregator/connection/result_writer.h"
-#include "aggregator/peer_messages.pb.h"
+#include "aggregator/diagnostics/statement_statistics.h"
 #include "aggregator/session/prepared_memory.h"
 #include "execution/statement.h"
 #include "locking/resource_set.h"
@@ -40,7 +39,7 @@ struct ExecutablePlan {
   uint64_t max_execution_time_ms = 0;
   size_t node_count = 0;      // Its planning steps, slots and columns.
   size_t allocated_size = 0;  // As the allocator reports it, or zero.
-  StatementShape* shape = nullptr;
+  ShapePointer shape;         // Null if the statement is not counted in the statistics.
   planner::FanOutAdvice fan_out_advice;
   // See planner::StatementPlan and plan_variants.h. A guessed plan gets the inputs of its first
   // variant.
@@ -105,12 +104,6 @@ class StatementCache {
   StatusOr<std::shared_ptr<const PreparedText>> Prepare(std::string_view text, sql::Dialect dialect,
                                                         StatementCompiler& compiler);
 
-  // Returns the totals for statements like `text`, which live as long as this object. The stored
-  // text has no literals. Past a limit, new shapes share one entry without text.
-  StatementShape* FindShape(std::string_view database, std::string_view text, sql::Dialect dialect);
-
-  void ListShapes(PeerReply* reply) const;
-
  private:
   using TextIndex = absl::flat_hash_map<absl::string_view, std::weak_ptr<const PreparedText>>;
 
@@ -120,7 +113,6 @@ class StatementCache {
   // For clients that prepare and close a statement at each use.
   std::vector<std::shared_ptr<const PreparedText>> recent_texts_;
   size_t recent_text_size_ = 0;
-  absl::node_hash_map<std::pair<std::string, std::string>, StatementShape> shapes_;
 };
 
 }  // namespace twinleaf::aggregator

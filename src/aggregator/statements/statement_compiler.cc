@@ -6,6 +6,7 @@
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/table_statistics/plan_variants.h"
 #include "base/errors.h"
+#include "io/phase_timer.h"
 
 // Null without jemalloc, as in tests and sanitizer builds.
 // NOLINTNEXTLINE(readability-identifier-naming)
@@ -52,6 +53,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildMeasuredPlan(const sql::Statement
 
 Status StatementCompiler::RunNormalizer(std::string_view text, sql::Dialect dialect,
                                         absl::FunctionRef<void()> normalize) {
+  const io::PhaseScope phase(Phase::kPlanning);
   sql::StatementSize size;
   RunStage([&] { size = sql::MeasureStatement(text, dialect); });
   if (size.has_too_many_tokens) return sql::MakeTokenLimitError();
@@ -68,6 +70,7 @@ Status StatementCompiler::RunNormalizer(std::string_view text, sql::Dialect dial
 StatusOr<StatementCompiler::StatementPointer> StatementCompiler::Parse(std::string_view text,
                                                                        sql::Dialect dialect,
                                                                        Parser parse) {
+  const io::PhaseScope phase(Phase::kPlanning);
   StatementPointer statement;
   Status status;
   const auto run_parser = [&] {
@@ -100,6 +103,7 @@ StatusOr<StatementCompiler::StatementPointer> StatementCompiler::Parse(std::stri
 
 StatusOr<std::shared_ptr<ExecutablePlan>> StatementCompiler::Plan(
     const sql::Statement& statement, const planner::PlanContext& context) {
+  const io::PhaseScope phase(Phase::kPlanning);
   TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> guessed_plan, PlanOnce(statement, context));
   if (guessed_plan->estimated_tables.empty()) return guessed_plan;
   const auto statistics = WaitForStatistics(*guessed_plan, context, *thread_);

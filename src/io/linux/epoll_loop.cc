@@ -15,6 +15,8 @@ namespace twinleaf::io {
 namespace {
 
 constexpr int kMaxEventsPerIteration = 256;
+// A poll that takes longer has slept, so no event was ready at its start.
+constexpr Duration kMaxImmediatePollDuration = std::chrono::microseconds(100);
 constexpr Duration kMaxSleep = std::chrono::hours(1);
 constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365 * 100);
 
@@ -129,6 +131,7 @@ int EpollLoop::PollBusily(std::span<epoll_event> events, MonotonicTime now, Dura
     const int event_count =
         epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()), 0);
     if (event_count != 0 || GetTimeout(now) == Duration::zero()) return event_count;
+    unpolled_start_time_ = now;
     // The thread that this one waits for may be on the same core.
     std::this_thread::yield();
     const MonotonicTime start_time = std::exchange(now, clock_->GetMonotonicTime());
@@ -147,18 +150,25 @@ int EpollLoop::SleepUntilEvent(std::span<epoll_event> events, MonotonicTime now)
       epoll_pwait2(epoll_.get(), events.data(), capacity, &timeout_spec, nullptr);
   is_sleeping_.store(false, std::memory_order_relaxed);
   // After SIGCONT the wait fails with EINTR. Input that arrived meanwhile precedes the timers.
-  return event_count >= 0 ? event_count : epoll_wait(epoll_.get(), events.data(), capacity, 0);
+  if (event_count < 0) return epoll_wait(epoll_.get(), events.data(), capacity, 0);
+  // An event ends a sleep at once, unless the thread cannot run, which shows after the timeout.
+  if (event_count < capacity && clock_->GetMonotonicTime() - now > kMaxImmediatePollDuration) {
+    unpolled_start_time_ = now + timeout;
+  }
+  return event_count;
 }
 
 int EpollLoop::WaitForEvents() {
   const MonotonicTime start_time = clock_->GetMonotonicTime();
   const Duration poll_duration =
       busy_poll_controller_.ChoosePollDuration(GetDelayAllowance().delay, start_time);
+  if (!was_last_poll_full_) unpolled_start_time_ = poll_time_;
   std::array<epoll_event, kMaxEventsPerIteration> events;
   const int event_count = poll_duration == Duration::zero()
                               ? SleepUntilEvent(events, start_time)
                               : PollBusily(events, start_time, poll_duration);
   poll_time_ = clock_->GetMonotonicTime();
+  was_last_poll_full_ = event_count == kMaxEventsPerIteration;
   busy_poll_controller_.RecordWait(poll_time_ - start_time);
   poll_controller_.AdvanceTime(poll_time_);
   for (int i = 0; i < event_count; ++i) {

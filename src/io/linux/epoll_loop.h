@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -46,6 +47,9 @@ class EpollLoop final : public PhasedLoop {
     poll_controller_.RecordRequest(interval, min_requests_per_second);
   }
   Duration GetPollInterval() const override { return poll_controller_.interval(); }
+  PollWindow GetPollWindow(const Clock& /*clock*/) const override {
+    return {poll_time_, poll_time_ - std::min(unpolled_start_time_, poll_time_)};
+  }
   DelayAllowance GetDelayAllowance() const override { return poll_controller_.allowance(); }
 
   // Runs iterations on the calling thread until RequestStop(), which is thread-safe.
@@ -83,7 +87,10 @@ class EpollLoop final : public PhasedLoop {
   bool is_stopped_ = false;
   PollIntervalController poll_controller_;
   BusyPollController busy_poll_controller_;
-  MonotonicTime poll_time_;  // When the last poll returned.
+  MonotonicTime poll_time_ = clock_->GetMonotonicTime();  // When the last poll returned.
+  // The events of the last poll were not ready before this.
+  MonotonicTime unpolled_start_time_ = MonotonicTime::max();
+  bool was_last_poll_full_ = false;
 
   absl::btree_map<std::pair<MonotonicTime, TimerId>, Task> timers_;
   absl::flat_hash_map<TimerId, MonotonicTime> timer_deadlines_;

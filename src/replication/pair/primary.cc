@@ -131,6 +131,7 @@ void Primary::HandleLinkFailure(rpc::Endpoint endpoint) {
 }
 
 void Primary::HandleLogSynced() {
+  if (IsStarted()) context_->observer->HandleLogSynced(log_.id(), log_.durable_lsn());
   verifier_ || forced_replay_ ? context_->schedule_advance() : AdvanceCommit();
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/phase_timer.h"
+
 namespace twinleaf::transaction {
 namespace {
 
@@ -156,6 +158,7 @@ void ClockClient::WaitForChange(Duration timeout) {
   io::FiberEvent event;
   io::Timer timer(environment_.loop);
   if (timeout != Duration::max()) timer.Start(timeout, [&event] { event.Notify(); });
+  const io::PhaseScope phase(Phase::kClusterWait);
   const auto position = waiters_.insert(waiters_.end(), &event);
   event.Wait();
   waiters_.erase(position);

@@ -5,6 +5,7 @@
 
 #include "base/node_memory.h"
 #include "io/fiber.h"
+#include "io/phase_timer.h"
 
 namespace twinleaf::transaction {
 
@@ -28,6 +29,7 @@ void UploadCall(const access::Program& program, size_t argument_size,
   }
   for (size_t offset = 0; offset < bytes.size(); offset += kMessagePartSize) {
     while (request.is_in_flight() && request.call_part_credit == 0 && waiter.interruption.ok()) {
+      const io::PhaseScope phase(Phase::kNetwork);
       waiter.event.Wait();
     }
     if (!request.is_in_flight() || request.call_part_credit == 0) break;

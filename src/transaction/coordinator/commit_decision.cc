@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "io/phase_timer.h"
 #include "transaction/recovery/withdrawal_registry.h"
 #include "transaction/timed_wait.h"
 
@@ -85,6 +86,7 @@ Resolution ResolveCommit(Router& router, StatementWaiter& waiter, InDoubtTransac
                                 ? RequestWithdrawal(progress)
                                 : Decide(*progress, std::move(resolution));
                           });
+  const io::PhaseScope phase(Phase::kClusterWait);
   WaitUntil(router.environment().loop, progress->event, kClientTimeout,
             [&] { return progress->outcome.has_value(); });
   Resolution outcome = std::move(progress->outcome).value_or(Resolution());

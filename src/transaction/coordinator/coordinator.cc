@@ -51,6 +51,16 @@ class RoutingCoordinator final : public Coordinator {
     }
   }
 
+  std::map<NodeId, PhaseTotals> TakeLeafRoundTrips() override {
+    std::map<NodeId, PhaseTotals> totals;
+    for (const auto& link : router_.links()) {
+      if (const PhaseTotals link_totals = link->meter.TakeTotals(); link_totals.count != 0) {
+        totals[link->channel.endpoint().node_id] += link_totals;
+      }
+    }
+    return totals;
+  }
+
   std::unique_ptr<access::DataSession> CreateSession() override {
     return std::make_unique<Session>(&router_, &move_record_placer_);
   }

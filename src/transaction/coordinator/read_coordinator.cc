@@ -169,12 +169,15 @@ class ReadResult final : public access::CallResult {
   // Sets `request.current_chunk`, which is empty at the end of the stream.
   Status ReceiveChunk(Request& request) {
     request.current_chunk.clear();
+    std::optional<LeafWaitScope> leaf_wait;
     for (StatementWaiter& waiter = session_->waiter;; waiter.event.Wait()) {
       TL_RETURN_IF_ERROR(waiter.interruption);
       if (!request.status.ok()) return session_->NoteFailure(TranslateLateError(request.status));
       if (!request.outputs.empty()) break;
       if (!request.is_in_flight()) return OkStatus();
+      if (!leaf_wait) leaf_wait.emplace(std::span(&request, 1));
     }
+    leaf_wait.reset();
     session_->router->cluster_clock().WaitUntilPassed(request.revealed_time);
     request.current_chunk = std::move(request.outputs.front());
     request.outputs.erase(request.outputs.begin());
@@ -378,7 +381,7 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
   };
   const bool has_other_results = StreamReservation::GetTotalSize() != 0;
   const Request* failed = nullptr;
-  for (;; state_.waiter.event.Wait()) {
+  for (const LeafWaitScope leaf_wait(batch.requests());; state_.waiter.event.Wait()) {
     if (const auto found = std::ranges::find_if(batch.requests(), has_failed);
         found != batch.requests().end()) {
       failed = &*found;

@@ -47,9 +47,10 @@ class RequestBatch {
   // WaitForRevealedCommits().
   template <typename IsAwaited, typename EndsWait>
   Request* Wait(bool is_interruptible, IsAwaited is_awaited, EndsWait ends_wait) {
-    for (;; waiter_->event.Wait()) {
+    for (LeafWaitScope leaf_wait(requests_);; waiter_->event.Wait()) {
       const auto request = std::ranges::find_if(requests_, ends_wait);
       if (request != requests_.end() || std::ranges::none_of(requests_, is_awaited)) {
+        leaf_wait.End();
         WaitForRevealedCommits();
         return request != requests_.end() ? &*request : nullptr;
       }

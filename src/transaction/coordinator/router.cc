@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "io/phase_timer.h"
 #include "replication/timing.h"
 #include "transaction/protocol/timestamp_validation.h"
 
@@ -136,6 +137,7 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
     return MakeError(errors::kRetryable, "partition {} is unavailable: {}; try again", partition,
                      cause);
   }
+  const io::PhaseScope phase(Phase::kClusterWait);
   SleepWithJitter(delay);
   return OkStatus();
 }
@@ -158,6 +160,7 @@ Status Router::WaitForAdmission(PartitionId partition, bool is_scan, int* remain
       return MakeError(errors::kRetryable,
                        "the leaf of partition {} is overloaded; try again later", partition);
     }
+    const io::PhaseScope phase(Phase::kAggregatorQueue);
     SleepWithJitter(kAdmissionDelay);
   }
 }
@@ -166,6 +169,7 @@ void Router::WaitForPrepareCapacity(const Link& link) const {
   const MonotonicTime deadline = clock_.GetMonotonicTime() + kMaxPrepareDelay;
   while (link.prepare_count >= kMaxPrepareCount && !link.is_suspected &&
          clock_.GetMonotonicTime() < deadline) {
+    const io::PhaseScope phase(Phase::kAggregatorQueue);
     SleepWithJitter(kPreparePollPeriod);
   }
 }
@@ -208,6 +212,7 @@ void Router::StartRequest(Request& request, Timestamp transaction) {
   free_request_slots_.pop_back();
   slot = {&request, transaction, slot.last_id + kRequestSlotCount};
   request.id = slot.last_id;
+  request.round_trip = {.start_time = clock_.GetMonotonicTime()};
   ++request.link->request_count;
   request.link->prepare_count += request.prepare_count;
   if (request.fencing_token != 0) {
@@ -331,6 +336,8 @@ void Router::HandleReply(Link& link, const Reply& reply) {
     request->min_commit_timestamp = reply.timestamp;
     return;
   }
+  link.meter.RecordReply(reply, environment_.loop->GetPollWindow(*environment_.clock),
+                         link.reply_time, request->round_trip);
   request->has_reply = true;
   request->status = reply.status.ok() ? request->output_status : reply.status;
   request->timestamp = reply.timestamp;
@@ -468,6 +475,7 @@ void Router::HandleLinkFailure(rpc::Endpoint endpoint) {
       if (request == nullptr || request->link != &link) continue;
       request->has_reply = true;
       request->status = status;
+      request->round_trip = {.reply_time = clock_.GetMonotonicTime()};
       FinishRequest(*request);
       request->event->Notify();
     }

@@ -18,6 +18,7 @@
 #include "topology/control_client.h"
 #include "topology/partition_filter.h"
 #include "transaction/clock/clock_client.h"
+#include "transaction/coordinator/round_trip.h"
 #include "transaction/coordinator/scan_admission.h"
 #include "transaction/protocol/channel.h"
 #include "transaction/recovery/recovery_client.h"
@@ -51,6 +52,7 @@ struct Link {
   uint64_t unreported_shed_count = 0;
   // By slot, the version of the slot that the shard has.
   std::vector<uint32_t> program_versions;
+  RoundTripMeter meter;
   // Scratch space of RequestBatch.
   size_t batch_index = 0;
 };
@@ -89,6 +91,7 @@ struct Request {
   MemoryReservation* output_memory = nullptr;
   Status output_status;
   uint32_t call_part_credit = 1;  // See CallPart.
+  RoundTrip round_trip;
 };
 
 // The progress of one statement's retries.
@@ -178,6 +181,7 @@ class Router {
   Resolver& resolver() { return resolver_; }
   recovery::RecoveryClient& recovery_client() { return recovery_client_; }
   ScanAdmission& scan_admission() { return scan_admission_; }
+  const std::vector<std::unique_ptr<Link>>& links() const { return links_; }
   size_t link_count() const { return links_.size(); }
 
  private:

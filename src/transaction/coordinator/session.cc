@@ -180,6 +180,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
                                                                : reads_.CallRead(invocation);
   if (!result.ok()) {
+    if (IsDeadlockError(result.status())) NoteDeadlock();
     const auto is_healthy = [&](PartitionId id) {
       return router_->IsAvailable(id) && !router_->HasStalledLeaf(id);
     };

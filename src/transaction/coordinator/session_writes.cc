@@ -139,11 +139,7 @@ void Session::FillWriteCall(Timestamp transaction, bool may_hold_locks, WriteCal
 }
 
 Status Session::AddWriteReply(const Request& request, PartitionId partition) {
-  if (locks_all_copies_ &&
-      (access::GetRetryReason(request.status) == access::RetryReason::kDeadlock ||
-       request.status == MakeDeadlockError())) {
-    contended_copy_ = partition;
-  }
+  if (locks_all_copies_ && IsDeadlockError(request.status)) contended_copy_ = partition;
   if (HasErrorCode(request.status, errors::kRetryable)) return request.status;
   if (HasErrorCode(request.status, errors::kInDoubt) ||
       (request.status.ok() && request.outputs.size() != request.target_indexes.size())) {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "io/phase_timer.h"
 #include "storage/write_batch.h"
 #include "transaction/participant/spill/spilled_runs.h"
 #include "transaction/timed_wait.h"
@@ -99,6 +100,7 @@ bool Branch::WaitForCommitDependency(io::EventLoop* loop, Duration timeout) {
   commit_dependency->AddWaiter([branch = weak_from_this()] {
     if (const BranchPointer present = branch.lock()) present->event.Notify();
   });
+  const io::PhaseScope phase(Phase::kLockWait);
   WaitUntil(loop, event, timeout,
             [&] { return commit_dependency->IsFinal() || !interruption.ok(); });
   return commit_dependency->IsFinal();

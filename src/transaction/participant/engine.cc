@@ -48,6 +48,7 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
       barrier_fibers_(shard_.environment.loop) {
   shard_.log->SetObserver(this);
   shard_.transport->SetHandler(rpc::Service::kRequest, [this](const rpc::Message& message) {
+    shard_.NoteArrival();
     if (clock_fence_.AdmitPayload(message)) HandleRequests(message);
   });
   shard_.transport->SetHandler(rpc::Service::kResolution, [this](const rpc::Message& message) {
@@ -108,6 +109,10 @@ void Engine::HandleCommitted(PartitionId id, Lsn lsn) {
   if (partition == nullptr) return;
   table_lock_fence_.NoteCommit(*partition, lsn);
   partition->HandleCommitted(lsn);
+}
+
+void Engine::HandleLogSynced(PartitionId id, Lsn lsn) {
+  if (const auto& partition = shard_.FindPartition(id)) partition->pipeline().HandleLogSynced(lsn);
 }
 
 void Engine::HandleLeaseRestored(PartitionId id) {
@@ -366,7 +371,6 @@ void Engine::HandleDeadlockProbe(Peer&, const DeadlockProbe& message) {
 
 void Engine::HandleReportShedding(Peer& peer, const ReportShedding& message) {
   shard_.refusals.AddRefusals(RefusalCause::kQueueingDelay, message.statement_count);
-  shard_.statistics.remote_refusal_count += message.statement_count;
   shard_.load_monitor.AddRefusals(message.statement_count);
   // A coordinator that admits nothing would never learn that its limit has been raised.
   shard_.SendStatus(peer, 0, OkStatus());
@@ -412,8 +416,6 @@ void Engine::CountRequest(Peer& peer) {
     shard_.load_monitor.AddIteration(request_count, duration);
     if (const auto& pacer = shard_.options.query_pacer)
       pacer->CountShortRequests(std::exchange(iteration_short_call_count_, 0));
-    shard_.statistics.request_count += request_count;
-    shard_.statistics.total_duration += duration * request_count;
   });
 }
 
@@ -424,16 +426,13 @@ void Engine::FillStatus(topology::NodeStatus& status) const {
     }
   }
   topology::RequestLoad& load = *status.add_shard_loads();
-  const RequestStatistics& statistics = shard_.statistics;
+  const PhaseTotals& served = shard_.served_requests;
   shard_.refusals.FillLoad(load);
-  // A request counts when its duration does: at its end.
-  const uint64_t refusal_count = load.shed_request_count() - statistics.remote_refusal_count;
-  statistics.reported_count =
-      std::max(statistics.reported_count,
-               static_cast<int64_t>(statistics.request_count - statistics.running_operation_count -
-                                    refusal_count));
-  load.set_request_count(statistics.reported_count);
-  load.set_total_duration_microseconds(statistics.total_duration / std::chrono::microseconds(1));
+  load.set_request_count(served.count);
+  load.set_total_duration_microseconds(served.times.GetTotal() / 1us);
+  for (const Duration duration : served.times.durations) {
+    load.add_phase_microseconds(duration / 1us);
+  }
 }
 
 Peer& Engine::FindOrCreatePeer(const rpc::Message& message) {

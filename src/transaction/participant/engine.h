@@ -39,6 +39,7 @@ class Engine final : public replication::PrimaryObserver {
   void HandlePrimaryStarted(PartitionId id, Epoch epoch) override;
   void HandleEpochChanged(PartitionId id, Epoch epoch) override;
   void HandlePrimaryStopped(PartitionId id) override;
+  void HandleLogSynced(PartitionId id, Lsn lsn) override;
   void HandleCommitted(PartitionId id, Lsn lsn) override;
   void HandleRecordApplied(PartitionId id, Lsn lsn, std::string_view batch) override {
     shard_.history.HandleRecordApplied(id, lsn, batch);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <string>
+#include <utility>
 
 #include "topology/lock_report.pb.h"
 #include "transaction/participant/shard_state.h"
@@ -19,6 +20,7 @@ constexpr size_t kMaxLockCountPerBranch = 1000;
 constexpr size_t kMaxLockCountPerReport = 10'000;
 constexpr int kMaxBlockerCount = 16;
 constexpr size_t kMaxKeySize = 256;
+constexpr size_t kMaxRecordedDeadlockCount = 100;
 
 LockDescription DescribeKeyLock(const std::string& key, access::LockMode mode) {
   LockDescription description;
@@ -89,6 +91,17 @@ size_t AddHeldLocks(const Branch& branch, size_t max_count, BranchReport& report
 
 }  // namespace
 
+void RecordDeadlock(ShardState& shard, const Branch& victim) {
+  if (shard.recent_deadlocks.size() == kMaxRecordedDeadlockCount)
+    shard.recent_deadlocks.pop_front();
+  BranchReport report;
+  report.set_transaction_number(MakeTransactionNumber(victim.id));
+  report.set_partition_id(victim.partition->id());
+  AddWait(victim, report);
+  shard.recent_deadlocks.emplace_back(shard.environment.clock->GetMonotonicTime(),
+                                      std::move(report));
+}
+
 LockReporter::LockReporter(const ShardState* shard) : shard_(shard) {
   shard->transport->SetHandler(rpc::Service::kMonitoring,
                                [this](const rpc::Message& message) { HandleQuery(message); });
@@ -99,6 +112,15 @@ void LockReporter::HandleQuery(const rpc::Message& message) const {
   if (!query.ParseFromArray(message.payload.data(), message.payload.size())) return;
   topology::LockReport report;
   report.set_request_id(query.request_id());
+  if (query.lists_deadlocks()) {
+    const MonotonicTime now = shard_->environment.clock->GetMonotonicTime();
+    for (const auto& [time, victim] : shard_->recent_deadlocks) {
+      topology::DeadlockReport& deadlock = *report.add_deadlocks();
+      *deadlock.mutable_victim() = victim;
+      deadlock.set_age_microseconds((now - time) / std::chrono::microseconds(1));
+    }
+    return shard_->transport->SendProtobuf(message.sender, rpc::Service::kMonitoring, report);
+  }
   size_t remaining_lock_count = kMaxLockCountPerReport;
   for (const BranchPointer& branch : shard_->branches.ListAll()) {
     BranchReport& entry = *report.add_branches();

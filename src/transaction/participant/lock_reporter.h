@@ -5,7 +5,11 @@
 
 namespace twinleaf::transaction {
 
+struct Branch;
 struct ShardState;
+
+// Keeps the present wait of `victim` among the shard's recent deadlocks.
+void RecordDeadlock(ShardState& shard, const Branch& victim);
 
 // Answers each topology::LockQuery with the branches of a shard, their locks and their waits.
 class LockReporter {

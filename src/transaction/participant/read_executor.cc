@@ -8,6 +8,7 @@
 #include "access/retry_reason.h"
 #include "access/temporary_blocks.h"
 #include "base/errors.h"
+#include "io/phase_timer.h"
 #include "transaction/participant/read_context.h"
 #include "transaction/timed_wait.h"
 
@@ -145,6 +146,7 @@ class ReadExecutor::ReadOperation final : public Operation,
 
   // `missing_block` is what has kept the inline read from answering, if anything.
   void Execute(Thread thread, std::optional<storage::MissingBlock> missing_block) {
+    const io::PhaseTimerScope timer_scope(&timer);
     while (WaitForBlock(std::exchange(missing_block, std::nullopt))) {
       Peer* const peer = FindPeer();
       if (peer == nullptr || is_cancelled()) return SendStatus(MakeCancelledError());
@@ -215,8 +217,9 @@ class ReadExecutor::ReadOperation final : public Operation,
 
   // Returns whether the read should start again on the shard's loop.
   bool WaitForBlock(const std::optional<storage::MissingBlock>& block) {
-    return block && ++block_wait_count_ <= storage::kMaxBlockWaitCount &&
-           shard_.store->WaitForBlock(*block);
+    if (!block || ++block_wait_count_ > storage::kMaxBlockWaitCount) return false;
+    const io::PhaseScope phase(Phase::kDiskRead);
+    return shard_.store->WaitForBlock(*block);
   }
 
   bool ReadsPresentState() const { return call_->snapshot_id == 0 && call_->read_timestamp == 0; }
@@ -225,6 +228,7 @@ class ReadExecutor::ReadOperation final : public Operation,
   void Suspend(WriteSet* blocker, Thread thread) {
     auto& reads = executor_.suspended_reads_;
     suspension_ = {blocker, thread, reads.insert(reads.end(), shared_from_this())};
+    timer.SwitchPhase(Phase::kLockWait, timer.GetTime());
     ScheduleResumption(kOutcomeTimeout);
     blocker->AddWaiter([weak_read = weak_from_this()] {
       const std::shared_ptr<ReadOperation> read = weak_read.lock();
@@ -238,12 +242,16 @@ class ReadExecutor::ReadOperation final : public Operation,
 
   void Resume() {
     const std::shared_ptr<ReadOperation> read = shared_from_this();
+    timer.SwitchPhase(Phase::kLeafExecution, timer.GetTime());
     executor_.suspended_reads_.erase(suspension_.position);
     if (is_cancelled()) return SendStatus(MakeCancelledError());
     const Status status = suspension_.blocker->IsFinal() ? executor_.CheckFiberLimit(*call_)
                                                          : MakeUndecidedRowError();
     if (!status.ok()) return SendStatus(status);
-    executor_.fibers_.Start([read] { read->RunAndReply(read->suspension_.thread); });
+    executor_.fibers_.Start([read] {
+      const io::PhaseTimerScope timer_scope(&read->timer);
+      read->RunAndReply(read->suspension_.thread);
+    });
   }
 
   Status Refuse(PartitionId partition) {
@@ -442,6 +450,7 @@ class ReadExecutor::ReadOperation final : public Operation,
                      uses_worker ? kMaxWorkerStepCount : shard_.options.max_inline_step_count);
       Status status;
       if (uses_worker) {
+        const io::PhaseScope phase(Phase::kDiskRead);
         io::RunOnWorker(*shard_.environment.workers,
                         [&] { status = RunProgram(run, ReadMode::kBlocking); });
       } else {
@@ -458,6 +467,7 @@ class ReadExecutor::ReadOperation final : public Operation,
           Suspend(blocker, *thread);
           return OkStatus();
         }
+        const io::PhaseScope phase(Phase::kLockWait);
         blocker->AddWaiter([event = event_] { event->Notify(); });
         if (!WaitUntil(shard_.environment.loop, *event_, kOutcomeTimeout,
                        [&] { return blocker->IsFinal() || is_cancelled(); })) {
@@ -483,6 +493,7 @@ class ReadExecutor::ReadOperation final : public Operation,
         return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with scans",
                          call_->targets[0].partition.id);
       }
+      const io::PhaseScope phase(Phase::kLeafQueue);
       io::SleepFiber(kScanSlotPollPeriod);
       if (is_cancelled()) return MakeCancelledError();
     }
@@ -556,6 +567,7 @@ ReadExecutor::ReadExecutor(ShardState* shard) : shard_(shard), fibers_(shard->en
 }
 
 void ReadExecutor::HandleRead(Peer& peer, const Read& call, const CachedProgramPointer& program) {
+  shard_->arrival.execution_start_time = shard_->environment.clock->GetMonotonicTime();
   if (const Timestamp timestamp = GetRequestedTimestamp(call); timestamp != 0) {
     shard_->clock.ObserveTimestamp(timestamp);
     shard_->clock.CreateTimestamp();
@@ -679,6 +691,7 @@ void ReadExecutor::HandlePinSnapshot(Peer& peer, const PinSnapshot& request) {
 void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request) {
   const PinSnapshot request = borrowed_request;  // NOLINT(performance-unnecessary-copy-*)
   const Operation operation(shard_, peer, request.request_id);
+  const io::PhaseTimerScope timer_scope(&operation.timer);
   for (const PartitionEpoch target : request.partitions) {
     if (std::shared_ptr<Partition> partition = shard_->FindServingPartition(target)) {
       shard_->WaitForClock(*partition);
@@ -768,6 +781,7 @@ void ReadExecutor::WaitForPreparedTransactions(const Snapshot& snapshot) {
   if (write_sets.empty()) return;
   const auto event = std::make_shared<io::FiberEvent>();
   for (WriteSet* write_set : write_sets) write_set->AddWaiter([event] { event->Notify(); });
+  const io::PhaseScope phase(Phase::kLockWait);
   WaitUntil(shard_->environment.loop, *event, kPinOutcomeTimeout, [&] {
     while (!write_sets.empty() && write_sets.back()->IsFinal()) write_sets.pop_back();
     return write_sets.empty();

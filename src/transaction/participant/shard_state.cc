@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 
 namespace twinleaf::transaction {
@@ -10,23 +11,53 @@ namespace {
 
 const std::shared_ptr<Partition> kNoPartition;
 
+// Adds the times of its request to `reply`, and to the shard's statistics.
+void RecordTimes(const ShardState& shard, const Peer& peer, Reply& reply) {
+  const MonotonicTime now = shard.environment.clock->GetMonotonicTime();
+  const auto report = [&](const io::PhaseTimer& timer, Duration poll_window_length) {
+    const PhaseTimes times = timer.GetTimes(now);
+    if (reply.request_id != 0 && !reply.has_more_chunks && !IsRefusal(reply.status)) {
+      shard.served_requests += {1, times};
+      // Only the coordinator can tell when in the poll window a request has arrived.
+      shard.served_requests.times[Phase::kLeafQueue] += poll_window_length / 2;
+    }
+    if (shard.transport->GetClusterVersion() < cluster_version::kPeakLoad) return;
+    LeafTimes& reported = reply.times.emplace_back();
+    std::ranges::transform(kLeafPhases, reported.durations.begin(),
+                           [&](Phase phase) { return times[phase].count(); });
+    reported.poll_window_length = poll_window_length.count();
+    if (const auto id = timer.slowest_target.partition) reported.slowest_partition.push_back(*id);
+  };
+  if (const auto entry = peer.operations.find(reply.request_id); entry != peer.operations.end()) {
+    report(entry->second->timer, entry->second->poll_window_length());
+  } else {
+    report(shard.arrival.StartTimer(shard.environment.clock, now),
+           shard.arrival.poll_window.length);
+  }
+}
+
 }  // namespace
 
+io::PhaseTimer RequestArrival::StartTimer(const io::Clock* clock, MonotonicTime now) const {
+  io::PhaseTimer timer(clock, Phase::kLeafQueue, poll_window.end);
+  timer.SwitchPhase(Phase::kLeafExecution, std::min(execution_start_time, now));
+  return timer;
+}
+
 Operation::Operation(ShardState* shard, Peer& peer, uint64_t request_id)
-    : shard_(shard),
+    : timer(shard->arrival.StartTimer(shard->environment.clock,
+                                      shard->environment.clock->GetMonotonicTime())),
+      shard_(shard),
       peer_id_(peer.id),
       coordinator_id_(peer.coordinator_id),
       request_id_(request_id),
       fencing_token_(peer.GetFencingToken(request_id)),
-      start_time_(shard->environment.clock->GetMonotonicTime()) {
-  ++shard_->statistics.running_operation_count;
+      poll_window_length_(shard->arrival.poll_window.length) {
   // Only a malformed request repeats an id. The end of the link could not cancel the earlier one.
   if (Operation* earlier = std::exchange(peer.operations[request_id], this)) earlier->Cancel();
 }
 
 Operation::~Operation() {
-  --shard_->statistics.running_operation_count;
-  shard_->statistics.total_duration += shard_->environment.clock->GetMonotonicTime() - start_time_;
   Peer* peer = FindPeer();
   if (peer == nullptr) return;
   const auto entry = peer->operations.find(request_id_);
@@ -91,6 +122,7 @@ void ShardState::SendReply(Peer& peer, Reply& reply) const {
   reply.is_low_on_space = is_low_on_space;
   if (clock_generation != 0)
     reply.revealed_time = {clock_generation, history.max_visible_timestamp()};
+  RecordTimes(*this, peer, reply);
   peer.channel.Send(reply);
 }
 
@@ -135,6 +167,11 @@ void ShardState::AdvanceClock(const Partition& partition) {
       partition.start_time() + kMaxCeilingLead - environment.clock->GetMonotonicTime());
   if (delay > Duration::zero()) io::SleepFiber(delay);
   clock.ObserveTimestamp(ceiling);
+}
+
+bool IsRefusal(const Status& status) {
+  return !status.ok() &&
+         (HasErrorCode(status, errors::kRetryable) || HasErrorCode(status, errors::kNotServing));
 }
 
 Status MakeLostBranchError(PartitionId partition) {

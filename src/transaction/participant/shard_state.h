@@ -4,15 +4,19 @@
 #include <absl/container/btree_map.h>
 
 #include <chrono>
+#include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/errors.h"
 #include "io/environment.h"
+#include "io/phase_timer.h"
 #include "replication/replicated_log.h"
 #include "topology/control_client.h"
+#include "topology/lock_report.pb.h"
 #include "transaction/participant/admission/load_monitor.h"
 #include "transaction/participant/admission/refusal_log.h"
 #include "transaction/participant/admission/write_backlog.h"
@@ -68,6 +72,16 @@ struct Peer {
   bool has_sent_request = false;  // Since the last tick.
 };
 
+// When a request has reached a shard, and when the shard has begun to execute it.
+struct RequestArrival {
+  // Returns a timer that has the wait in the leaf's queue, and continues with the execution.
+  io::PhaseTimer StartTimer(const io::Clock* clock, MonotonicTime now) const;
+
+  io::PollWindow poll_window;
+  // Set only if that was before the request got an Operation.
+  MonotonicTime execution_start_time = MonotonicTime::max();
+};
+
 // A request that is answered after its message handler has returned. While it exists, its
 // coordinator can cancel it and is expected to answer pings.
 class Operation {
@@ -102,7 +116,11 @@ class Operation {
 
   bool is_cancelled() const { return is_cancelled_; }
 
+  Duration poll_window_length() const { return poll_window_length_; }
+
   MemoryReservation memory;  // Of a large request.
+  // Each reply reports it. The fiber that executes the request makes it its own.
+  mutable io::PhaseTimer timer;
 
  private:
   ShardState* shard_;
@@ -110,7 +128,7 @@ class Operation {
   uint64_t coordinator_id_;
   uint64_t request_id_;
   uint64_t fencing_token_;
-  MonotonicTime start_time_;
+  Duration poll_window_length_;
   bool is_cancelled_ = false;
 };
 
@@ -124,18 +142,6 @@ struct EngineDependencies {
   replication::ReplicatedLog* log = nullptr;
   access::ProgramLoader program_loader = nullptr;
   access::FieldCodec field_codec;
-};
-
-// Since the start of the shard. See topology::RequestLoad.
-struct RequestStatistics {
-  // The requests that have arrived.
-  uint64_t request_count = 0;
-  uint64_t running_operation_count = 0;
-  // The part of the shard's refusals that coordinators have made, so that no request arrived.
-  uint64_t remote_refusal_count = 0;
-  // The last reported count of answered requests, which must never decrease.
-  mutable int64_t reported_count = 0;
-  Duration total_duration{};
 };
 
 // The state that the parts of an engine share. Used only on the shard's loop.
@@ -154,6 +160,8 @@ struct ShardState : EngineDependencies {
   // only aggregators and witnesses for log positions, so a position that such a peer acts on in
   // other partitions must be witnessed first.
   bool IsJobThread(const Peer& peer) const;
+
+  void NoteArrival() { arrival = {environment.loop->GetPollWindow(*environment.clock)}; }
 
   // Completes the fields that every reply has.
   void SendReply(Peer& peer, Reply& reply) const;
@@ -207,15 +215,21 @@ struct ShardState : EngineDependencies {
   WriteBacklog write_backlog{environment.clock};
   WriteThrottle write_throttle{environment.clock};
   RefusalLog refusals;
-  RequestStatistics statistics;
+  mutable PhaseTotals served_requests;  // Since the start of the shard. See topology::RequestLoad.
+  RequestArrival arrival;               // Of the request whose message is being handled.
   std::optional<MonotonicTime> last_commit_time;  // Of a record of any primary.
   TableWriteTimes table_write_times;
+  // The waits of the latest victims, with the time of their end.
+  std::deque<std::pair<MonotonicTime, topology::BranchReport>> recent_deadlocks;
   // Since when the map says that this leaf is stopping.
   std::optional<MonotonicTime> stop_time;
 
  private:
   void AdvanceClock(const Partition& partition);
 };
+
+// Returns whether a request that ends with `status` has to be repeated, and so was not served.
+bool IsRefusal(const Status& status);
 
 // The error of a statement whose branch has been lost with its primary or its link.
 Status MakeLostBranchError(PartitionId partition);

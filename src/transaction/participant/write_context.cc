@@ -8,6 +8,7 @@
 #include "access/key_class.h"
 #include "access/retry_reason.h"
 #include "base/errors.h"
+#include "io/phase_timer.h"
 #include "storage/write_batch.h"
 #include "topology/partition_rules.h"
 #include "transaction/participant/admission/store_backpressure.h"
@@ -178,10 +179,12 @@ Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
     Status status;
     const auto missing_block = shard_.store->RunNonBlockingRead([&] { status = read(view); });
     if (HasErrorCode(status, errors::kCacheMiss) && missing_block &&
-        ++block_wait_count <= storage::kMaxBlockWaitCount &&
-        shard_.store->WaitForBlock(*missing_block)) {
-      TL_RETURN_IF_ERROR(branch_->interruption);
-      continue;
+        ++block_wait_count <= storage::kMaxBlockWaitCount) {
+      const io::PhaseScope phase(Phase::kDiskRead);
+      if (shard_.store->WaitForBlock(*missing_block)) {
+        TL_RETURN_IF_ERROR(branch_->interruption);
+        continue;
+      }
     }
     std::optional<Snapshot> snapshot;
     if (HasErrorCode(status, errors::kCacheMiss)) {
@@ -191,6 +194,7 @@ Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
       snapshot->Seal(visibility);
       view = snapshot->CreateView(partition_.id(), storage::ReadMode::kBlocking, own_writes,
                                   &controller);
+      const io::PhaseScope phase(Phase::kDiskRead);
       io::RunOnWorker(*shard_.environment.workers, [&] {
         status = read(view);
         std::string value;
@@ -452,6 +456,7 @@ Status WriteContext::WaitForOutcome(WriteSet& write_set) {
     *is_final = true;
     if (const BranchPointer branch = weak_branch.lock()) branch->event.Notify();
   });
+  const io::PhaseScope phase(Phase::kLockWait);
   if (!WaitUntil(shard_.environment.loop, branch_->event, kOutcomeTimeout,
                  [&] { return *is_final || !branch_->interruption.ok(); })) {
     return MakeUndecidedRowError();

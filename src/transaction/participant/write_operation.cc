@@ -1,6 +1,7 @@
 #include "transaction/participant/write_operation.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/errors.h"
@@ -40,7 +41,6 @@ WriteOperation::WriteOperation(ShardState* shard, Peer& peer, const WriteCall& c
   for (const Call::Target& target : call.targets) {
     BranchPointer branch = shard_.branches.FindOrCreateBranch(
         GetTransactionId(call.transaction), shard_.FindPartition(target.partition.id));
-    ++branch->partition->request_count;
     branch->peer_id = peer.id;
     branch->argument_size = argument_size;
     branch->SetState(Branch::State::kRunning);
@@ -55,12 +55,23 @@ WriteOperation::WriteOperation(ShardState* shard, Peer& peer, const WriteCall& c
 }
 
 void WriteOperation::RunTarget(size_t index) {
+  // The targets wait concurrently, and the reply has the phases of the last one to finish.
+  std::optional<io::PhaseTimer> target_timer;
+  if (targets_.size() > 1) {
+    target_timer = timer;
+    target_timer->slowest_target.partition = call_->targets[index].partition.id;
+  }
+  const io::PhaseTimerScope timer_scope(target_timer ? &*target_timer : &timer);
   if (const Status status = ExecuteTarget(targets_[index]); !status.ok() && status_.ok()) {
     status_ = status;
     failed_index_ = index;
     if (unfinished_count_ > 1) InterruptTargets();
   }
   if (--unfinished_count_ > 0) return;
+  if (target_timer) {
+    timer = *target_timer;
+    io::ExchangePhaseTimer(&timer);
+  }
   status_.ok() ? FinishRequest() : SendResult();
 }
 
@@ -85,6 +96,7 @@ Status WriteOperation::RunProgram(TargetState& target) {
   if (const size_t size = branch.value_size - old_value_size;
       size * targets_.size() > shard_.options.max_small_branch_size && status.ok() &&
       call_->lock_options.may_wait) [[unlikely]] {
+    const io::PhaseScope phase(Phase::kReplication);
     shard_.write_throttle.DelayWrite(
         size, [&] { return shard_.log->IsCatchUpTooSlow() && branch.interruption.ok(); });
   }
@@ -97,6 +109,7 @@ Status WriteOperation::RunProgram(TargetState& target) {
   }
   if (!branch.interruption.ok()) status = std::exchange(branch.interruption, OkStatus());
   if (!branch.is_decided()) branch.SetState(Branch::State::kIdle);
+  if (!IsRefusal(status)) ++branch.partition->request_count;
   return status;
 }
 

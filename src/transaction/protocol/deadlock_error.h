@@ -19,6 +19,12 @@ inline Status MakeDeadlockRestartError() {
                         "the statement was the victim of a deadlock");
 }
 
+// Returns whether `status` is one of the two.
+inline bool IsDeadlockError(const Status& status) {
+  return access::GetRetryReason(status) == access::RetryReason::kDeadlock ||
+         (HasErrorCode(status, errors::kRetryable) && status == MakeDeadlockError());
+}
+
 }  // namespace twinleaf::transaction
 
 #endif  // TWINLEAF_TRANSACTION_PROTOCOL_DEADLOCK_ERROR_H_

@@ -2,6 +2,7 @@
 #define TWINLEAF_TRANSACTION_PROTOCOL_PROTOCOL_H_
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <string_view>
@@ -9,6 +10,7 @@
 #include "access/program.h"
 #include "base/errors.h"
 #include "base/identifiers.h"
+#include "base/phase_times.h"
 #include "base/time.h"
 #include "transaction/protocol/codec.h"
 #include "transaction/protocol/hybrid_clock.h"
@@ -303,6 +305,15 @@ struct AcknowledgeCallPart {
   TL_ENCODED_FIELDS(request_id, credit)
 };
 
+// Where a request has spent its time on a shard so far, in nanoseconds of that shard's clock.
+struct LeafTimes {
+  std::array<uint64_t, kLeafPhases.size()> durations{};  // Of `kLeafPhases`.
+  uint64_t poll_window_length = 0;                       // See io::PollWindow.
+  List<PartitionId> slowest_partition;  // Set only for a write with several targets.
+  TL_ENCODED_FIELDS(durations[0], durations[1], durations[2], durations[3], durations[4],
+                    durations[5], poll_window_length, slowest_partition)
+};
+
 // Answers a coordinator's request.
 struct Reply {
   struct Partition {
@@ -352,10 +363,12 @@ struct Reply {
   // Set while the shard is enrolled in a generation: at or above the commits that the reply can
   // reveal. No client may learn of them before the cluster time has passed this.
   ClusterTime revealed_time;
+  // One element from cluster_version::kPeakLoad on, and none before.
+  List<LeafTimes> times;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_commit_dependency, chunk, write_conflicts,
                     split_chunk_size, partitions, read_positions, needs_staging, is_draining,
-                    is_low_on_space, output_part_counts, revealed_time)
+                    is_low_on_space, output_part_counts, revealed_time, times)
 };
 
 // Large outputs of a write program precede their Reply, which omits them.

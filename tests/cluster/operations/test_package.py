@@ -29,7 +29,8 @@ def test_unpacked_package_runs_the_marketplace(tmp_path):
     run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path)
     root = tmp_path / "root"
     run_program("dpkg", "--extract", next(tmp_path.glob("*.deb")), root)
-    assert (root / "usr/share/doc/twinleaf/packaging/prometheus-alerts.yml").exists()
+    for name in ("prometheus-alerts.yml", "grafana-dashboard.json"):
+        assert (root / "usr/share/doc/twinleaf/packaging" / name).exists()
     port = FIRST_PORT + 100
     configuration = root / "etc/twinleaf/twinleaf.toml"
     text = configuration.read_text().replace("/var/lib/twinleaf", str(tmp_path))

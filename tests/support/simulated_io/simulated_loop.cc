@@ -55,6 +55,7 @@ void SimulatedLoop::HandleFirstPhaseTask() {
 }
 
 void SimulatedLoop::MarkDue(TimerId id) {
+  if (due_ids_.empty()) first_due_time_ = scheduler_->now();
   due_ids_.push_back(id);
   ScheduleIteration();
 }
@@ -77,6 +78,7 @@ void SimulatedLoop::RunIteration() {
   is_iteration_scheduled_ = false;
   if (is_paused_ || is_halted_) return;
   is_running_ = true;
+  iteration_delay_ = due_ids_.empty() ? Duration() : scheduler_->now() - first_due_time_;
   const auto run_tasks = [this] {
     const bool is_idle = due_ids_.empty();
     for (const TimerId id : std::exchange(due_ids_, {})) {

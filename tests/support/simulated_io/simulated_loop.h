@@ -30,6 +30,9 @@ class SimulatedLoop final : public io::PhasedLoop {
   void Post(Task task) override;
   TimerId StartTimer(Duration delay, Task task) override;
   void CancelTimer(TimerId id) override;
+  io::PollWindow GetPollWindow(const io::Clock& clock) const override {
+    return {clock.GetMonotonicTime(), iteration_delay_};
+  }
   io::DelayAllowance GetDelayAllowance() const override { return delay_allowance_; }
   void set_delay_allowance(io::DelayAllowance allowance) { delay_allowance_ = allowance; }
 
@@ -57,6 +60,8 @@ class SimulatedLoop final : public io::PhasedLoop {
   io::DelayAllowance delay_allowance_;
   absl::btree_map<TimerId, Task> tasks_;
   std::vector<TimerId> due_ids_;
+  Duration first_due_time_{};   // Of `due_ids_`.
+  Duration iteration_delay_{};  // Of the first task of the present iteration.
   TimerId last_id_ = 0;
   bool is_paused_ = false;
   bool is_halted_ = false;

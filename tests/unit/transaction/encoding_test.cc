@@ -149,7 +149,10 @@ TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
   EXPECT_EQ(
       EncodeToString(Reply{
           .request_id = 1, .timestamp = 2, .has_writes = true, .partitions = {{5, 6, 7, "o"}}}),
-      ParseHex("08 19000000 01 01 02 00 01 00010000 00 00 00 01 050607016f 00 000000 00 0000"));
+      ParseHex("08 1a000000 01 01 02 00 01 00010000 00 00 00 01 050607016f 00 000000 00 0000 00"));
+  // Releases before 0.5.0 ignore that last field, which is empty before cluster version 7.
+  EXPECT_TRUE(EncodeToString(Reply{.times = {{{1, 2, 3, 4, 5, 6}, 7, {8}}}})
+                  .ends_with(ParseHex("01 010203040506 07 0108")));
 }
 
 TEST(MessageEncodingTest, MessageCanLackOrGainTrailingFields) {

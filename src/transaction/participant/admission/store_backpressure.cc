@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "io/fiber.h"
+#include "io/phase_timer.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -26,6 +27,7 @@ Status StoreBackpressure::WaitForStore() const {
   if (!MustWait()) [[likely]] {
     return OkStatus();
   }
+  const io::PhaseScope phase(Phase::kLeafQueue);
   const io::Clock& clock = *shard_.environment.clock;
   const MonotonicTime deadline = clock.GetMonotonicTime() + kBackpressureTimeout;
   Partition& partition = *branch_.partition;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "io/phase_timer.h"
 #include "transaction/participant/commit/branch_records.h"
 #include "transaction/participant/commit/commit_space.h"
 #include "transaction/participant/commit/in_doubt_monitor.h"
@@ -42,6 +43,7 @@ const Partition* WaitUntilWitnessed(ShardState& shard, std::span<const BranchPoi
   }
   io::Timer timer(shard.environment.loop);
   timer.Start(kWitnessTimeout, [&progress] { progress->event.Notify(); });
+  const io::PhaseScope phase(Phase::kReplication);
   if (!progress->pending_indexes.empty()) progress->event.Wait();
   const std::set<size_t>& indexes = progress->pending_indexes;
   return indexes.empty() ? nullptr : branches[*indexes.begin()]->partition.get();
@@ -84,12 +86,17 @@ void CommitExecutor::StartRequest(io::FiberGroup& fibers, Peer& peer, const Requ
   if (fibers.CanStartAtOnce()) [[likely]] {
     // `peer` and `request` are valid until the first wait.
     return fibers.Start([this, &peer, &request, execute] {
-      execute(Operation(shard_, peer, request.request_id), Request(request));
+      const Operation operation(shard_, peer, request.request_id);
+      const io::PhaseTimerScope timer_scope(&operation.timer);
+      execute(operation, Request(request));
     });
   }
   // The branches stay open meanwhile, as if the network had delayed the request.
-  fibers.StartOrQueue([request, execute,
-                       operation = std::make_unique<Operation>(shard_, peer, request.request_id)] {
+  auto operation = std::make_unique<Operation>(shard_, peer, request.request_id);
+  operation->timer.SwitchPhase(Phase::kLeafQueue, operation->timer.GetTime());
+  fibers.StartOrQueue([request, execute, operation = std::move(operation)] {
+    operation->timer.SwitchPhase(Phase::kLeafExecution, operation->timer.GetTime());
+    const io::PhaseTimerScope timer_scope(&operation->timer);
     execute(*operation, request);
   });
 }
@@ -123,6 +130,7 @@ void CommitExecutor::WaitForBranchCapacity(size_t branch_count) {
     return;
   }
   io::FiberEvent event;
+  const io::PhaseScope phase(Phase::kLeafQueue);
   waiting_requests_.emplace_back(&event, branch_count);
   event.Wait();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "transaction/participant/lock_reporter.h"
 #include "transaction/protocol/deadlock_error.h"
 
 namespace twinleaf::transaction {
@@ -81,6 +82,7 @@ void SendProbeToHolders(ShardState& shard, const Branch& waiter, DeadlockProbe p
 }
 
 void AbortVictim(ShardState& shard, Branch& victim, uint8_t rank) {
+  RecordDeadlock(shard, victim);
   if (victim.first_revocable_call_number != 0 && rank >= kMinRestartRank) {
     return victim.Interrupt(MakeDeadlockRestartError());
   }

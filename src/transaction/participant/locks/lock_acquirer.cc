@@ -8,6 +8,7 @@
 #include "access/data_session.h"
 #include "access/retry_reason.h"
 #include "base/errors.h"
+#include "io/phase_timer.h"
 #include "transaction/participant/locks/deadlock_detector.h"
 #include "transaction/participant/spill/spilled_runs.h"
 #include "transaction/timed_wait.h"
@@ -205,6 +206,7 @@ Status LockAcquirer::WaitForCommittingHolder() {
     return branch_.awaited_lock == nullptr || !branch_.interruption.ok();
   };
   if (!is_next) return MakeLockNotAvailableError();
+  const io::PhaseScope phase(Phase::kLockWait);
   if (now < *commit_wait_deadline_) {
     WaitUntil(shard_.environment.loop, branch_.event, *commit_wait_deadline_ - now, is_over);
   }
@@ -249,6 +251,7 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
   const auto is_over = [&] {
     return branch_.awaited_lock == nullptr || !branch_.interruption.ok();
   };
+  const io::PhaseScope phase(Phase::kLockWait);
   for (Duration delay = kFirstProbeDelay; !is_over(); delay = std::min(2 * delay, kMaxProbeDelay)) {
     const Duration remaining = std::max(deadline - GetTime(), Duration::zero());
     const Duration timeout =

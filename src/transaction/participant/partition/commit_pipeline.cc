@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/check.h"
 
@@ -47,7 +48,9 @@ bool CommitPipeline::WaitUntilCommittedUnderLease(Lsn lsn) {
   while (!IsCommittedUnderLease(lsn)) {
     if (is_stopped_ || IsStalled()) return false;
     io::FiberEvent event;
-    waiters_.insert({lsn, &event});
+    const io::PhaseScope phase(lsn > std::max(synced_lsn_, committed_lsn_) ? Phase::kLogSync
+                                                                           : Phase::kReplication);
+    waiters_.insert({lsn, {&event, io::FindPhaseTimer()}});
     event.Wait();
   }
   return true;
@@ -63,6 +66,15 @@ bool CommitPipeline::AdmitWriter(bool is_store_stalled, size_t reserve_size) {
   return stalled_write_size_ < reserve_size;
 }
 
+void CommitPipeline::HandleLogSynced(Lsn lsn) {
+  for (auto waiter = waiters_.upper_bound(std::exchange(synced_lsn_, lsn));
+       waiter != waiters_.end() && waiter->first <= lsn; ++waiter) {
+    if (io::PhaseTimer* timer = waiter->second.timer) {
+      timer->SwitchPhase(Phase::kReplication, timer->GetTime());
+    }
+  }
+}
+
 void CommitPipeline::HandleCommitted(Lsn lsn) {
   TL_CHECK(lsn >= committed_lsn_, "partition {}: LSN {} after {}", id_, lsn, committed_lsn_);
   committed_lsn_ = lsn;
@@ -73,7 +85,7 @@ void CommitPipeline::WakeWaiters(Lsn lsn) {
   is_stalled_ = false;
   stalled_tick_count_ = 0;
   const auto end = waiters_.upper_bound(lsn);
-  for (auto waiter = waiters_.begin(); waiter != end; ++waiter) waiter->second->Notify();
+  for (auto waiter = waiters_.begin(); waiter != end; ++waiter) waiter->second.event->Notify();
   waiters_.erase(waiters_.begin(), end);
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "io/fiber.h"
+#include "io/phase_timer.h"
 #include "replication/replicated_log.h"
 #include "transaction/log/metadata.h"
 #include "transaction/log/record.h"
@@ -70,6 +71,7 @@ class CommitPipeline {
     return is_stopped_ ? final_position_ : log_->GetCommittedPosition(id_);
   }
 
+  void HandleLogSynced(Lsn lsn);
   void HandleCommitted(Lsn lsn);
   void HandleLeaseRestored() { WakeWaiters(committed_lsn_); }
   void HandleBlockedChanged(bool is_blocked);
@@ -86,6 +88,11 @@ class CommitPipeline {
   Lsn last_lsn() const { return last_lsn_; }
 
  private:
+  struct Waiter {
+    io::FiberEvent* event = nullptr;
+    io::PhaseTimer* timer = nullptr;  // Of its fiber, or null.
+  };
+
   void WakeWaiters(Lsn lsn);
 
   const PartitionId id_;
@@ -95,12 +102,13 @@ class CommitPipeline {
   bool is_stalled_ = false;
   bool is_blocked_ = false;
   LogPosition final_position_;
+  Lsn synced_lsn_ = 0;
   Lsn committed_lsn_ = 0;
   Lsn last_lsn_ = 0;
   Lsn last_immediate_lsn_ = 0;
   std::optional<size_t> stalled_write_size_;  // Appended since the row store stalled.
   bool is_write_stall_long_ = false;
-  absl::btree_multimap<Lsn, io::FiberEvent*> waiters_;
+  absl::btree_multimap<Lsn, Waiter> waiters_;
   int stalled_tick_count_ = 0;
   std::string payload_;  // A buffer that is empty between calls.
   std::string deferred_mutations_;
