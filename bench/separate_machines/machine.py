@@ -3,16 +3,15 @@
 from __future__ import annotations
 
 import contextlib
-import json
 import os
 import secrets
 import signal
 import subprocess
-import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from bench.phase_report import Sample, fetch_json, read_sample
 from bench.process_statistics import read_cpu_seconds
 from tests.cluster.harness import TWINLEAF, TWINLEAF_BENCH, run_program, wait_until
 
@@ -52,6 +51,10 @@ class Machine:
     @property
     def is_aggregator(self) -> bool:
         return self.index < self.aggregator_count
+
+    @property
+    def http_address(self) -> str:
+        return f"{self.host}:{self.base_port + 1}"
 
     @property
     def mysql_addresses(self) -> list[str]:
@@ -100,7 +103,7 @@ class Machine:
         if self.is_aggregator:
             command += [
                 f"--mysql-listen={self.mysql_addresses[self.index]}",
-                f"--http-listen={self.host}:{self.base_port + 1}",
+                f"--http-listen={self.http_address}",
                 f"--tls-certificate={self.credentials_directory}/server.pem",
                 f"--tls-key={self.credentials_directory}/server.key",
                 "--require-tls",
@@ -131,10 +134,11 @@ class Machine:
 
     def fetch_status(self) -> dict[str, Any]:
         """Returns the status page's data from this machine's aggregator."""
-        url = f"http://{self.host}:{self.base_port + 1}/status.json"
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(url, timeout=10) as response:
-            return dict(json.load(response))
+        return fetch_json(f"http://{self.http_address}/status.json")
+
+    def read_phase_sample(self) -> Sample:
+        http_addresses = {self.node_names[0]: self.http_address} if self.is_aggregator else {}
+        return read_sample(http_addresses, {name: self.get_pid(name) for name in self.node_names})
 
     def is_cluster_healthy(self) -> bool:
         try:

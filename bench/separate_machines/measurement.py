@@ -15,6 +15,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
+from bench.phase_report import Sample, subtract_samples
 from bench.separate_machines.machine import Machine
 
 PROBE_PERIOD_SECONDS = 0.02
@@ -107,6 +108,13 @@ def sample_cpu(machine: Machine, run: Run) -> list[dict[str, Any]]:
     return samples
 
 
+def measure_phases(machine: Machine, run: Run) -> Sample:
+    run.sleep_until(0)
+    first_sample = machine.read_phase_sample()
+    run.sleep_until(run.duration_seconds)
+    return subtract_samples(machine.read_phase_sample(), first_sample)
+
+
 def run_clients(machine: Machine, run: Run) -> dict[str, Any] | None:
     """Returns the report of this machine's clients. Those of machine 0 request the dashboards."""
     if not machine.is_aggregator:
@@ -136,14 +144,16 @@ def record_run(machine: Machine, run: Run) -> None:
     record: dict[str, Any] = {"run": asdict(run), "is_aggregator": machine.is_aggregator}
     if machine.index == 0:
         record["initial_status"] = machine.fetch_status()
-    with ThreadPoolExecutor(2 + len(run.faults)) as executor:
+    with ThreadPoolExecutor(3 + len(run.faults)) as executor:
         faults = [executor.submit(inject_fault, machine, run, fault) for fault in run.faults]
         round_trips = executor.submit(measure_round_trips, machine, run)
         cpu_samples = executor.submit(sample_cpu, machine, run)
+        phases = executor.submit(measure_phases, machine, run)
         record["clients"] = run_clients(machine, run)
     record["faults"] = [asdict(fault) for future in faults if (fault := future.result())]
     record["round_trip_milliseconds"] = round_trips.result()
     record["cpu_samples"] = cpu_samples.result()
+    record["phases"] = phases.result()
     if machine.index == 0:
         with contextlib.suppress(OSError):
             record["events"] = machine.fetch_status()["events"]

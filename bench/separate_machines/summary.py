@@ -11,6 +11,8 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+from bench.phase_report import print_report
+
 Record = dict[str, Any]
 # Indexes in a line of /proc/stat.
 IDLE_FIELDS = (3, 4)
@@ -132,3 +134,9 @@ def print_summary(directory: Path, run_name: str, step_seconds: int) -> None:
         second = event["time_microseconds"] / 1e6 - run["start_unix_time"]
         if second >= -run["warmup_seconds"]:
             print(f"{second:6.1f} s {event['kind']} {event['node']} {event['detail'][:60]}")
+    round_trips = [value for record in records for value in record["round_trip_milliseconds"]]
+    print_report(
+        [record["phases"] for record in records],
+        run["duration_seconds"],
+        get_quantile(round_trips, 0.5),
+    )

@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -12,11 +13,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pymysql
 import pytest
 
+from bench.phase_report import print_report, read_sample, subtract_samples
 from tests.cluster.harness import (
     BUILD_DIRECTORY,
     HOST,
     REPOSITORY_DIRECTORY,
     TWINLEAF,
+    Marketplace,
     query,
     run_program,
     wait_until,
@@ -121,6 +124,7 @@ def test_passwords_and_literals_are_in_no_log_or_http_answer(cluster, connection
         cluster.connect(user="root", password="private guess")
     for name, path in (
         ("aggregator-0", "/status.json"),
+        ("aggregator-0", "/phases.json"),
         ("aggregator-0", "/metrics"),
         ("leaf-0", "/metrics"),
     ):
@@ -143,11 +147,53 @@ def test_json_log_escapes_its_messages(tmp_path):
     assert str(path) in record["message"]
 
 
-def test_alert_rules_use_existing_metrics(cluster):
-    rules = (REPOSITORY_DIRECTORY / "packaging/prometheus-alerts.yml").read_text()
+@pytest.mark.parametrize("file_name", ["prometheus-alerts.yml", "grafana-dashboard.json"])
+def test_alert_rules_and_dashboard_use_existing_metrics(cluster, file_name):
+    rules = (REPOSITORY_DIRECTORY / "packaging" / file_name).read_text()
     names = {name.split("{")[0] for name in fetch_metrics(cluster, cluster.find_master())}
     names.update(fetch_metrics(cluster, "leaf-0"))
+    # This one has samples only while a leaf is slow.
+    names.add("slow_leaf_delay_seconds")
     assert set(re.findall(r"twinleaf_(\w+)", rules)) - names == set()
+
+
+def test_page_metrics_and_report_name_a_leaf_that_pauses(start_cluster, tmp_path, capsys):
+    cluster = start_cluster(aggregators=1, leaves=4, partitions=8)
+    marketplace = Marketplace(cluster)
+    marketplace.load()
+    node = cluster.get_node("aggregator-0")
+    nodes = ({"aggregator-0": f"{HOST}:{node['http_port']}"}, {"aggregator-0": node["pid"]})
+    first_sample = read_sample(*nodes)
+    first_metrics = fetch_metrics(cluster, "aggregator-0")
+
+    def pause_leaf_and_check_metrics():
+        cluster.signal_node("leaf-1", signal.SIGSTOP)
+        time.sleep(0.15)
+        cluster.signal_node("leaf-1", signal.SIGCONT)
+        time.sleep(0.15)
+        name = 'slow_leaf_delay_seconds{leaf="leaf-1",phase="leaf_queue"}'
+        return fetch_metrics(cluster, "aggregator-0").get(name, 0) > 0.015
+
+    run = marketplace.start_run("--rate=400", "--connections=100", "--duration=100", "--warmup=0")
+    try:
+        wait_until(pause_leaf_and_check_metrics, "the metrics to name leaf-1")
+    finally:
+        marketplace.finish_run(run, interrupt=True)
+    page = render_status_page(cluster, "aggregator-0", tmp_path)
+    assert re.search(r'id="verdict"[^>]*>[^<]*leaf-1 is slow: [^<]*mostly leaf queue', page)
+    assert "<span>leaf-1</span><span>slow</span>" in page
+    assert re.search(r'<path class="leaf_queue" d="M[^"]*V\d\d?\.\dH', page)
+
+    metrics = fetch_metrics(cluster, "aggregator-0")
+    queue_seconds = {
+        name: metrics[name] - first_metrics[name]
+        for name in metrics
+        if name.startswith("leaf_phase_seconds_total") and "leaf_queue" in name
+    }
+    assert '"leaf-1"' in max(queue_seconds, key=queue_seconds.get)
+
+    print_report([subtract_samples(read_sample(*nodes), first_sample)], seconds=1)
+    assert re.search(r"^- leaf-1: .* more leaf_queue than", capsys.readouterr().out, re.M)
 
 
 def test_page_and_metrics_follow_a_failover(start_cluster, tmp_path):
