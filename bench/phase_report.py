@@ -84,8 +84,8 @@ def subtract_rows(
         [new - old for new, old in zip(*rows, strict=True)]
         for rows in zip(later, earlier, strict=False)
     ]
-    is_continued = differences and min(map(min, differences)) >= 0
-    return differences if is_continued else list(map(list, later))
+    is_continued = differences and all(min(row) >= 0 for row in differences)
+    return differences if is_continued else [list(row) for row in later]
 
 
 def subtract_named_rows(
