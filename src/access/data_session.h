@@ -211,6 +211,10 @@ class DataSession {
   bool omits_binary_log() const { return omits_binary_log_; }
   void set_omits_binary_log(bool is_omitted) { omits_binary_log_ = is_omitted; }
 
+  // Leaves share their capacity fairly among these numbers. The cluster's own work has zero.
+  uint32_t account_id() const { return account_id_; }
+  void set_account_id(uint32_t id) { account_id_ = id; }
+
  protected:
   void set_transaction_number(uint64_t number) { transaction_number_ = number; }
   void NoteDeadlock() { deadlock_victim_number_ = transaction_number_; }
@@ -218,6 +222,7 @@ class DataSession {
  private:
   uint64_t transaction_number_ = 0;
   uint64_t deadlock_victim_number_ = 0;
+  uint32_t account_id_ = 0;
   bool omits_binary_log_ = false;
 };
 

@@ -42,7 +42,7 @@ struct Program {
   enum class Kind : uint8_t {
     // Reads only, and is expected to read few rows.
     kShortRead,
-    // Reads only, and runs on a scan loop unless it proves short. Shed first under overload.
+    // Reads only, and runs on a scan loop unless it proves short.
     kScan,
     // Locks or writes. Runs on a fiber of the shard's loop, on one partition at a time.
     kWrite,

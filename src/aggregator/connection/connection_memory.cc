@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/overload_error.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -17,9 +18,8 @@ constexpr size_t kMaxReserveCount = 128;
 }  // namespace
 
 Status MakeCommandLimitError() {
-  return MakeError(
-      errors::kRetryable,
-      "The aggregator is overloaded: its --memory-limit allows no more waiting or long "
+  return MakeOverloadError(
+      "The aggregator's --memory-limit allows no more waiting or long "
       "statements; try restarting transaction");
 }
 

@@ -68,6 +68,7 @@ Session::Session(SqlThread* thread, Identity identity)
       transaction_(thread->data_client().CreateSession(), &variables_.settings(),
                    &thread->schema_service().cutover_completer()) {
   evaluation_.session = this;
+  transaction_.data().set_account_id(static_cast<uint32_t>(identity_.account_id) | 1);
   // It can be long, and only its global value is read.
   variables_.Set("gtid_purged", Value::String("")).IgnoreError();
 }

@@ -39,6 +39,8 @@ Status PinnedSnapshot::Acquire(std::span<const PartitionId> partitions, bool is_
     router_->StartRequest(request);
     PinSnapshot message{request.id, id(), !needs_all_partitions || !announced_missing.empty()};
     message.missing_partitions = announced_missing;
+    message.flow = waiter->flow;
+    request.window = CallAdmission::AddCall(request.link->windows, waiter->flow);
     message.partitions.reserve(request.target_indexes.size());
     for (const PartitionId partition : request.target_indexes) {
       message.partitions.push_back(router_->GetEpoch(partition));

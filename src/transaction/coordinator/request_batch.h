@@ -17,6 +17,7 @@ struct StatementWaiter {
   Status interruption;
   // Of all its requests. See access::DataSession::SetFencingToken().
   uint64_t fencing_token = 0;
+  FlowId flow;  // Of its present call.
   // Owned by the resolutions of the session's commits, until they have an outcome.
   std::weak_ptr<const void> undecided_commits;
 };

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/overload_error.h"
 #include "io/phase_timer.h"
 #include "replication/timing.h"
 #include "transaction/protocol/timestamp_validation.h"
@@ -39,8 +40,6 @@ constexpr Duration kMaxReplyAge = 30s;
 constexpr uint32_t kMaxPrepareCount = 2048;
 constexpr Duration kPreparePollPeriod = 10ms;
 constexpr Duration kMaxPrepareDelay = 20s;
-constexpr Duration kAdmissionDelay = 3ms;
-constexpr Duration kScanSheddingDuration = 500ms;
 
 constexpr uint64_t kRequestSlotCount = uint64_t{1} << 24;
 // Larger programs are sent with each call, so that the slots pin a bounded amount of memory.
@@ -142,26 +141,18 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
   return OkStatus();
 }
 
-// Waiting statements are not queued. A new one takes a free slot first, so most admitted
-// statements have not waited at all, and the sleeps slow down clients that retry at once.
-Status Router::WaitForAdmission(PartitionId partition, bool is_scan, int* remaining_wait_count) {
-  for (;; --*remaining_wait_count) {
+Status Router::WaitForAdmission(PartitionId partition, AdmissionRequest& request) {
+  for (;;) {
     Link* link = FindLink(partition);
-    if (link == nullptr || link->request_limit == 0 || link->is_suspected) return OkStatus();
-    const MonotonicTime now = environment_.clock->GetMonotonicTime();
-    if (is_scan ? link->shedding_time < now - kScanSheddingDuration
-                : link->request_count < link->request_limit) {
-      return OkStatus();
-    }
-    if (*remaining_wait_count == 0) {
-      if (!is_scan) link->shedding_time = now;
-      ++link->unreported_shed_count;
-      ScheduleTick();
-      return MakeError(errors::kRetryable,
-                       "the leaf of partition {} is overloaded; try again later", partition);
-    }
-    const io::PhaseScope phase(Phase::kAggregatorQueue);
-    SleepWithJitter(kAdmissionDelay);
+    if (link == nullptr || link->is_suspected) return OkStatus();
+    const AdmissionResult result = call_admission_.WaitForRoom(link->windows, request);
+    if (result == AdmissionResult::kAdmitted && link == FindLink(partition)) return OkStatus();
+    TL_RETURN_IF_ERROR(*request.interruption);
+    if (result != AdmissionResult::kRefused) continue;
+    ++link->unreported_shed_count;
+    ScheduleTick();
+    return MakeOverloadError("the leaf of partition {} gets more requests than it can serve",
+                             partition);
   }
 }
 
@@ -228,11 +219,21 @@ void Router::FinishRequest(Request& request) {
   free_request_slots_.push_back(index);
   --request.link->request_count;
   request.link->prepare_count -= request.prepare_count;
+  RemoveFromWindow(request, /*permission=*/nullptr, {});
+}
+
+void Router::RemoveFromWindow(Request& request, const CallWindow* permission, MonotonicTime now) {
+  if (FlowWindow* window = std::exchange(request.window, nullptr))
+    call_admission_.RemoveCall(*window, permission, now);
 }
 
 void Router::AbandonRequest(Request& request) {
   request.link->channel.Send(Cancel{request.id});
   FinishRequest(request);
+}
+
+bool Router::HasSentProgram(const access::Program& program) const {
+  return program_slots_by_id_.contains(program.id);
 }
 
 uint32_t Router::DefineProgramOnLink(Link& link, const access::Program& program) {
@@ -273,9 +274,10 @@ void Router::HandleMessages(const rpc::Message& message) {
   link.silent_tick_count = 0;
   link.is_suspected = false;
   link.has_answered = true;
-  using Handlers = MessageHandlers<&Router::HandleReply, &Router::HandleResolveReply,
-                                   &Router::HandlePing, &Router::HandleDeadlockProbe,
-                                   &Router::HandleAcknowledgeCallPart, &Router::HandleOutputPart>;
+  using Handlers =
+      MessageHandlers<&Router::HandleReply, &Router::HandleResolveReply, &Router::HandlePing,
+                      &Router::HandleDeadlockProbe, &Router::HandleAcknowledgeCallPart,
+                      &Router::HandleOutputPart, &Router::HandleCallStarted>;
   bool is_in_range = true;
   const bool is_valid =
       Handlers::DispatchPayload(message.payload, [&](auto handler, const auto& decoded) {
@@ -304,6 +306,11 @@ void Router::HandleAcknowledgeCallPart(Link& link, const AcknowledgeCallPart& ac
   }
 }
 
+void Router::HandleCallStarted(Link& link, const CallStarted& message) {
+  if (Request* request = FindRequest(link, message.request_id))
+    RemoveFromWindow(*request, &message.window, clock_.GetMonotonicTime());
+}
+
 void Router::HandleOutputPart(Link& link, const OutputPart& part) {
   Request* request = FindRequest(link, part.request_id);
   if (request == nullptr || request->output_memory == nullptr || !request->output_status.ok() ||
@@ -327,11 +334,13 @@ void Router::HandleReply(Link& link, const Reply& reply) {
     AnnounceClock();
   }
   link.reply_time = clock_.GetMonotonicTime();
-  link.request_limit = reply.request_limit;
   link.scan_parallelism = reply.scan_parallelism;
   link.is_low_on_space = reply.is_low_on_space;
   Request* request = FindRequest(link, reply.request_id);
   if (request == nullptr) return;
+  const CallWindow window =
+      reply.request_limit != 0 ? CallWindow{reply.request_limit} : reply.window;
+  RemoveFromWindow(*request, &window, link.reply_time);
   if (request->min_commit_timestamp != 0 && reply.has_more_chunks) {
     request->min_commit_timestamp = reply.timestamp;
     return;
@@ -417,6 +426,7 @@ void Router::HandleMapChanged() {
   const std::vector<PartitionId> changed_ids =
       map.partition_table().ListUnsharedIds(routed_partitions_);
   routed_partitions_ = map.partition_table();
+  if (!changed_ids.empty()) call_admission_.ReleaseWaiters();
   for (const PartitionId id : changed_ids) {
     Route& route = routes_[id];
     const std::optional<rpc::Endpoint> primary = map.FindPrimary(id);
@@ -465,7 +475,6 @@ void Router::HandleLinkFailure(rpc::Endpoint endpoint) {
   ++link.generation;
   link.has_answered = false;
   link.program_versions.clear();
-  link.request_limit = 0;
   link.silent_tick_count = 0;
   link.channel.Restart();
   if (link.request_count > 0) {
@@ -494,6 +503,7 @@ void Router::HandleLinkFailure(rpc::Endpoint endpoint) {
 
 void Router::SuspectLink(Link& link) {
   link.is_suspected = true;
+  call_admission_.ReleaseWaiters();
   link.suspicion_time = environment_.clock->GetMonotonicTime();
   for (Route& route : routes_) {
     if (route.link == &link) route.failure_time = link.suspicion_time;

@@ -18,6 +18,7 @@
 #include "topology/control_client.h"
 #include "topology/partition_filter.h"
 #include "transaction/clock/clock_client.h"
+#include "transaction/coordinator/call_admission.h"
 #include "transaction/coordinator/round_trip.h"
 #include "transaction/coordinator/scan_admission.h"
 #include "transaction/protocol/channel.h"
@@ -32,7 +33,6 @@ struct Link {
   // Counts the failures. The shard's open branches and snapshots belong to one generation.
   uint64_t generation = 0;
   uint32_t request_count = 0;     // In flight.
-  uint32_t request_limit = 0;     // See Reply::request_limit.
   uint32_t scan_parallelism = 1;  // See Reply::scan_parallelism.
   bool is_low_on_space = false;   // See Reply::is_low_on_space.
   uint32_t primary_count = 0;
@@ -47,9 +47,9 @@ struct Link {
   MonotonicTime suspicion_time;
   MonotonicTime reply_time = MonotonicTime::min();  // Of the latest Reply.
   MonotonicTime stall_time = MonotonicTime::min();  // See Router::NoteStalledLeaf().
-  // When a statement other than a scan was last shed, and how many the shard has not been told of.
-  MonotonicTime shedding_time = MonotonicTime::min();
-  uint64_t unreported_shed_count = 0;
+  LinkWindows windows;
+  uint64_t unreported_shed_count =
+      0;  // The refused statements that the shard has not been told of.
   // By slot, the version of the slot that the shard has.
   std::vector<uint32_t> program_versions;
   RoundTripMeter meter;
@@ -66,6 +66,7 @@ struct Request {
   List<uint32_t> target_indexes;
   uint64_t id = 0;
   uint64_t fencing_token = 0;
+  FlowWindow* window = nullptr;     // Set while the request counts in that window.
   uint32_t prepare_count = 0;       // The branches that it asks to log a vote.
   io::FiberEvent* event = nullptr;  // Notified of each reply, and when the link is suspected.
   // Nonzero only for an autocommit write. The shard raises it while the write waits, so that the
@@ -121,10 +122,9 @@ class Router {
   // planned move.
   Status WaitBeforeRetry(PartitionId partition, RetryState& retry);
 
-  // Returns OK once the shard of `partition` has room for a new statement, after at most
-  // `*remaining_wait_count` short sleeps. Otherwise sheds the statement with errors::kRetryable.
-  // Scans are shed as long as other statements are.
-  Status WaitForAdmission(PartitionId partition, bool is_scan, int* remaining_wait_count);
+  // Returns OK once the link of `partition` has room for a call of `request`, or is not usable.
+  // Otherwise returns an overload error, or the statement's interruption.
+  Status WaitForAdmission(PartitionId partition, AdmissionRequest& request);
 
   // Waits, for a limited time, while `link` has so many prepares in flight that further ones would
   // keep its shard from answering pings.
@@ -157,6 +157,9 @@ class Router {
 
   // Cancels a request in flight and ignores its further replies.
   void AbandonRequest(Request& request);
+
+  // Returns whether `program` has recently been sent to any shard, and is small enough for a slot.
+  bool HasSentProgram(const access::Program& program) const;
 
   // Returns the slot of `program`, and defines it on `link` if necessary. A Call must follow.
   uint32_t DefineProgramOnLink(Link& link, const access::Program& program);
@@ -218,6 +221,7 @@ class Router {
   // Returns null unless the request is in flight on `link`.
   Request* FindRequest(const Link& link, uint64_t request_id) const;
   void HandleAcknowledgeCallPart(Link& link, const AcknowledgeCallPart& acknowledgement);
+  void HandleCallStarted(Link& link, const CallStarted& message);
   void HandleOutputPart(Link& link, const OutputPart& part);
   void HandleReply(Link& link, const Reply& reply);
   void HandleResolveReply(Link& link, const ResolveReply& reply);
@@ -225,6 +229,8 @@ class Router {
   void HandleDeadlockProbe(Link& link, const DeadlockProbe& probe);
   void RecordPosition(const Reply::Partition& partition);
   void FinishRequest(Request& request);
+  // See CallAdmission::RemoveCall(). Does nothing if `request` counts in no window.
+  void RemoveFromWindow(Request& request, const CallWindow* permission, MonotonicTime now);
 
   bool MayRouteBy(const topology::ClusterMap& map) const;
   void HandleMapChanged();
@@ -251,6 +257,7 @@ class Router {
   Resolver resolver_;
   recovery::RecoveryClient recovery_client_{environment_, transport_, control_};
   ScanAdmission scan_admission_;
+  CallAdmission call_admission_{environment_, transport_};
 
   topology::ClusterMapPointer repair_map_;
   std::vector<Route> routes_;  // By partition.

@@ -11,15 +11,11 @@
 #include "transaction/protocol/deadlock_error.h"
 
 namespace twinleaf::transaction {
-namespace {
-
-constexpr int kMaxAdmissionWaitCount = 3;
-
-}  // namespace
 
 void Session::BeginTransaction(access::Isolation isolation) {
   state_.waiter.interruption = OkStatus();
   is_in_transaction_ = true;
+  is_admitted_ = false;
   state_.repair_map = router_->repair_map();
   isolation_ = isolation;
   reads_.BeginTransaction(isolation == access::Isolation::kRepeatableRead);
@@ -120,7 +116,7 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   restarts_after_deadlock_ = options.restarts_after_deadlock;
   if (options.locks_all_copies) MakeLocksRevocable();
   locks_all_copies_ = options.locks_all_copies;
-  is_admitted_ = false;
+  is_admitted_ &= is_in_transaction_;
   lock_wait_timeout_ = options.lock_wait_timeout;
   first_statement_call_number_ = last_call_number_ + 1;
   if (deadlock_count_ == 0) first_attempt_call_number_ = first_statement_call_number_;
@@ -149,8 +145,6 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
                                   program->kind != access::Program::Kind::kWrite;
   TL_RETURN_IF_ERROR(state_.failure);
   TL_RETURN_IF_ERROR(state_.waiter.interruption);
-  if (state_.transaction != nullptr)
-    TL_RETURN_IF_ERROR(state_.NoteFailure(state_.transaction->CheckLinks()));
   for (const access::Target& target : targets) {
     if (target.partition < router_->partition_count()) continue;
     return state_.NoteFailure(
@@ -173,10 +167,11 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   }
   const Invocation invocation{unlogged_program ? *unlogged_program : *program, shared_arguments,
                               targets};
-  if (!std::exchange(is_admitted_, true))
-    TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
-  if (state_.transaction != nullptr)
+  TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
+  if (state_.transaction != nullptr) {
+    TL_RETURN_IF_ERROR(state_.NoteFailure(state_.transaction->CheckLinks()));
     TL_RETURN_IF_ERROR(state_.NoteFailure(EndRowSharing(invocation)));
+  }
   auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
                                                                : reads_.CallRead(invocation);
   if (!result.ok()) {
@@ -254,13 +249,18 @@ void Session::Interrupt() {
 }
 
 Status Session::AdmitCall(const Invocation& invocation) {
-  // A transaction that holds locks is what others wait for.
-  if (state_.transaction != nullptr && state_.transaction->has_branches()) return OkStatus();
-  const bool is_scan = invocation.program.kind == access::Program::Kind::kScan;
-  int remaining_wait_count = kMaxAdmissionWaitCount;
-  for (const access::Target& target : invocation.targets) {
-    TL_RETURN_IF_ERROR(router_->WaitForAdmission(target.partition, is_scan, &remaining_wait_count));
+  FlowId& flow = state_.waiter.flow;
+  if (is_admitted_) {
+    flow.is_admitted = true;
+  } else {
+    const access::Program& program = invocation.program;
+    const auto hash =
+        static_cast<uint32_t>(router_->HasSentProgram(program) ? program.id.first : 0);
+    // A shape inside a transaction counts separately.
+    flow = {account_id(), hash << 1 | uint32_t{is_in_transaction_}};
   }
+  TL_RETURN_IF_ERROR(state_.WaitForAdmission(invocation.targets));
+  is_admitted_ = true;
   return OkStatus();
 }
 

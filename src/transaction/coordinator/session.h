@@ -65,7 +65,8 @@ class Session final : public access::DataSession {
  private:
   // An error has rolled back the transaction.
   Status RunCommitHook();
-  // Waits briefly for the shards of `invocation` to have room, or returns errors::kRetryable.
+  // Chooses the flow of `invocation`, and waits for room on its links, or returns an overload
+  // error.
   Status AdmitCall(const Invocation& invocation);
 
   StatusOr<std::unique_ptr<access::CallResult>> CallWrite(const Invocation& invocation);
@@ -117,7 +118,7 @@ class Session final : public access::DataSession {
   size_t earlier_lock_program_count_ = 0;  // Of the transaction, before the revocable calls.
   bool restarts_after_deadlock_ = false;
   uint8_t deadlock_count_ = 0;  // See LockOptions::deadlock_count.
-  bool is_admitted_ = false;
+  bool is_admitted_ = false;    // The transaction, or else the statement, has made a call.
   Duration lock_wait_timeout_{};
   uint64_t admitted_catalog_version_ = 0;
   uint64_t last_call_number_ = 0;

@@ -15,6 +15,7 @@ void SessionState::StartCall(const Invocation& invocation, Call& message, Reques
   const bool can_wait_for_locks = invocation.program.kind == access::Program::Kind::kWrite;
   router->StartRequest(request, can_wait_for_locks ? message.transaction : 0);
   message.request_id = request.id;
+  message.flow = waiter.flow;
   request.output_memory = &output_memory;
 
   message.shared_arguments = invocation.shared_arguments;
@@ -31,8 +32,18 @@ void SessionState::StartCall(const Invocation& invocation, Call& message, Reques
   }
 }
 
-Status SessionState::WaitBeforeRetry(PartitionId partition, RetryState& retry) const {
+Status SessionState::WaitForAdmission(std::span<const access::Target> targets) {
+  AdmissionRequest request{waiter.flow, &waiter.event, &waiter.interruption};
+  for (const access::Target& target : targets) {
+    TL_RETURN_IF_ERROR(router->WaitForAdmission(target.partition, request));
+  }
+  return OkStatus();
+}
+
+Status SessionState::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
   TL_RETURN_IF_ERROR(router->WaitBeforeRetry(partition, retry));
+  const access::Target target{partition};
+  TL_RETURN_IF_ERROR(WaitForAdmission({&target, 1}));
   TL_RETURN_IF_ERROR(CheckIsOpen(partition));
   if (transaction != nullptr) TL_RETURN_IF_ERROR(transaction->CheckLinks());
   return waiter.interruption;

@@ -39,14 +39,18 @@ struct SessionState {
           [&](ByteWriter& writer) { EncodeMessage(message, writer); }, request, waiter,
           *router->environment().compute_workers);
     }
+    request.window = CallAdmission::AddCall(request.link->windows, waiter.flow);
     message.program_slot = router->DefineProgramOnLink(*request.link, invocation.program);
     request.link->channel.Send(message);
   }
   // The part of SendCall() that does not depend on the type of the message.
   void StartCall(const Invocation& invocation, Call& message, Request& request);
 
+  // Waits until the links of `targets` have room for a call, or returns an overload error.
+  Status WaitForAdmission(std::span<const access::Target> targets);
+
   // Returns OK if the statement should try `partition` again.
-  Status WaitBeforeRetry(PartitionId partition, RetryState& retry) const;
+  Status WaitBeforeRetry(PartitionId partition, RetryState& retry);
 
   // Returns whether `partition` is, or was during this transaction, closed for a repair of
   // the tables of `running_program`, or of any tables if that is null.

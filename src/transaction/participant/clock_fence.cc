@@ -117,7 +117,7 @@ void ClockFence::OpenGeneration(ClockGeneration generation, rpc::Endpoint server
   server_ = server;
   lower_bound_ = {};
   for (const auto& [id, peer] : shard_.peers) {
-    if (peer->operations.empty()) continue;
+    if (!peer->HasRequests()) continue;
     unjoined_coordinators_.insert(peer->channel.endpoint());
     SendInvitation(peer->channel.endpoint());
   }
@@ -133,7 +133,7 @@ void ClockFence::StartEnrollment() {
 void ClockFence::AdvanceEnrollment() {
   enrollment_timer_.Start(kEnrollmentPollPeriod, [this] { AdvanceEnrollment(); });
   if (std::ranges::any_of(shard_.peers, [&](const auto& entry) {
-        return !entry.second->operations.empty() &&
+        return entry.second->HasRequests() &&
                unjoined_coordinators_.contains(entry.second->channel.endpoint());
       })) {
     return;

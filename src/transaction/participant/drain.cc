@@ -163,7 +163,7 @@ class Drain {
 
 void WaitForReaders(const ShardState& shard) {
   const auto is_idle = [](const auto& entry) {
-    return entry.second->operations.empty() && entry.second->snapshots.empty();
+    return !entry.second->HasRequests() && entry.second->snapshots.empty();
   };
   const MonotonicTime start_time = GetTime(shard);
   const MonotonicTime deadline = shard.stop_time.value_or(start_time) + kStopTimeout;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/overload_error.h"
 #include "io/query_pacer.h"
 #include "transaction/participant/commit/branch_recovery.h"
 #include "transaction/participant/drain.h"
@@ -213,49 +214,67 @@ void Engine::HandleDefineProgram(Peer& peer, const DefineProgram& message) {
     peer.SetProgram(message.slot, programs_.LoadProgram(message));
 }
 
-template <typename Starter>
-void Engine::StartCall(Peer& peer, const Call& call, size_t fiber_count, Starter start) {
+CachedProgramPointer Engine::TakeProgram(Peer& peer, const Call& call) const {
   // The definition is missing if it was sent on a link that has failed.
   if (call.program_slot >= peer.programs.size() || peer.programs[call.program_slot] == nullptr ||
-      call.targets.empty() || peer.operations.contains(call.request_id)) {
-    return shard_.transport->CloseLink(peer.channel.endpoint());
+      call.targets.empty()) {
+    shard_.transport->CloseLink(peer.channel.endpoint());
+    return nullptr;
   }
   CachedProgramPointer& program = peer.programs[call.program_slot];
-  const PartitionId first_target = call.targets[0].partition.id;
+  return call.program_slot == 0 ? std::move(program) : program;
+}
+
+template <typename Message>
+void Engine::QueueCall(Peer& peer, const Message& call) {
+  CachedProgramPointer program = TakeProgram(peer, call);
+  if (program == nullptr) return;
+  call_queue_.Push(peer, call, [this, program = std::move(program)](Peer& sender, auto& copy) {
+    StartCall(sender, copy, program);
+    ScheduleTick();
+  });
+}
+
+template <typename Message>
+void Engine::StartCall(Peer& peer, const Message& call, const CachedProgramPointer& program) {
+  if (peer.operations.contains(call.request_id))
+    return shard_.transport->CloseLink(peer.channel.endpoint());
   if (peer.is_removed) [[unlikely]] {
-    shard_.SendStatus(
+    return shard_.SendStatus(
         peer, call.request_id,
         MakeError(errors::kRetryable,
                   "This node was removed from the cluster; connect to another aggregator"));
-  } else if (AdmitRequest(peer, call.request_id, first_target, fiber_count) &&
-             table_lock_fence_.AdmitProgram(peer, call.request_id, first_target, *program)) {
-    if (program->kind == access::Program::Kind::kWrite)
-      peer.last_write_time = iteration_start_time_;
-    if (program->long_run_count == 0) ++iteration_short_call_count_;
-    program->code.ok() ? start(program)
-                       : shard_.SendStatus(peer, call.request_id, program->code.status());
   }
-  if (call.program_slot == 0) program.reset();
+  const PartitionId first_target = call.targets[0].partition.id;
+  const size_t fiber_count = std::is_same_v<Message, Read> ? 1 : call.targets.size();
+  if (!AdmitRequest(peer, call.request_id, first_target, fiber_count) ||
+      !table_lock_fence_.AdmitProgram(peer, call.request_id, first_target, *program)) {
+    return;
+  }
+  if (program->kind == access::Program::Kind::kWrite) peer.last_write_time = iteration_start_time_;
+  if (program->long_run_count == 0) ++iteration_short_call_count_;
+  if (!program->code.ok()) return shard_.SendStatus(peer, call.request_id, program->code.status());
+  if constexpr (std::is_same_v<Message, Read>) {
+    reads_.HandleRead(peer, call, program);
+  } else if constexpr (std::is_same_v<Message, Write>) {
+    writes_.HandleWrite(peer, call, program);
+  } else if constexpr (std::is_same_v<Message, WriteAndCommit>) {
+    writes_.HandleWriteAndCommit(peer, call, program);
+  } else {
+    writes_.HandleWriteAndPrepare(peer, call, program);
+  }
 }
 
-void Engine::HandleRead(Peer& peer, const Read& message) {
-  StartCall(peer, message, 1,
-            [&](const auto& program) { reads_.HandleRead(peer, message, program); });
-}
+void Engine::HandleRead(Peer& peer, const Read& message) { QueueCall(peer, message); }
 
-void Engine::HandleWrite(Peer& peer, const Write& message) {
-  StartCall(peer, message, message.targets.size(),
-            [&](const auto& program) { writes_.HandleWrite(peer, message, program); });
-}
+void Engine::HandleWrite(Peer& peer, const Write& message) { QueueCall(peer, message); }
 
 void Engine::HandleWriteAndCommit(Peer& peer, const WriteAndCommit& message) {
-  StartCall(peer, message, message.targets.size(),
-            [&](const auto& program) { writes_.HandleWriteAndCommit(peer, message, program); });
+  QueueCall(peer, message);
 }
 
 void Engine::HandleWriteAndPrepare(Peer& peer, const WriteAndPrepare& message) {
-  StartCall(peer, message, message.targets.size(),
-            [&](const auto& program) { writes_.HandleWriteAndPrepare(peer, message, program); });
+  QueueCall(peer, message);
 }
 
 void Engine::HandleUpgradeLocks(Peer& peer, const UpgradeLocks& message) {
@@ -268,12 +287,13 @@ void Engine::HandleCallPart(Peer& peer, const CallPart& message) {
     assembler_.HandlePart(peer, message);
 }
 
+// Such a call has begun with its upload, which the memory budget bounds.
 bool Engine::StartAssembledCall(Peer& peer, std::string_view message) {
-  using Handlers = MessageHandlers<&Engine::HandleRead, &Engine::HandleWrite,
-                                   &Engine::HandleWriteAndCommit, &Engine::HandleWriteAndPrepare>;
   bool is_started = false;
-  Handlers::DispatchPayload(message, [&](auto handler, const auto& call) {
-    if (HasValidTimestamps(call) && !std::exchange(is_started, true)) (this->*handler)(peer, call);
+  DispatchMessages<Read, Write, WriteAndCommit, WriteAndPrepare>(message, [&](const auto& call) {
+    if (!HasValidTimestamps(call) || std::exchange(is_started, true)) return;
+    if (const CachedProgramPointer program = TakeProgram(peer, call))
+      StartCall(peer, call, program);
   });
   return is_started;
 }
@@ -285,16 +305,21 @@ void Engine::HandleAcknowledgeChunk(Peer& peer, const AcknowledgeChunk& message)
 
 void Engine::HandleCancel(Peer& peer, const Cancel& message) {
   const auto entry = peer.operations.find(message.request_id);
-  if (entry != peer.operations.end()) entry->second->Cancel();
+  entry != peer.operations.end() ? entry->second->Cancel()
+                                 : call_queue_.CancelRequest(peer, message.request_id);
 }
 
 void Engine::HandlePinSnapshot(Peer& peer, const PinSnapshot& message) {
-  CountRequest(peer);
-  if (!message.partitions.empty() &&
-      !PassFencingBarrier(peer, message.request_id, message.partitions[0].id)) {
+  call_queue_.Push(peer, message, std::bind_front(&Engine::StartPin, this));
+}
+
+void Engine::StartPin(Peer& peer, const PinSnapshot& request) {
+  CountRequest();
+  if (!request.partitions.empty() &&
+      !PassFencingBarrier(peer, request.request_id, request.partitions[0].id)) {
     return;
   }
-  if (AdmitFibers(peer, message.request_id)) reads_.HandlePinSnapshot(peer, message);
+  if (AdmitFibers(peer, request.request_id)) reads_.HandlePinSnapshot(peer, request);
 }
 
 void Engine::HandleSealSnapshot(Peer& peer, const SealSnapshot& message) {
@@ -324,32 +349,37 @@ void Engine::HandleStoreWrites(Peer& peer, const StoreWrites& message) {
 }
 
 void Engine::HandleRollback(Peer& peer, const Rollback& message) {
+  call_queue_.CancelTransaction(peer, message.transaction);
   finalizer_.HandleRollback(peer, message);
 }
 
 void Engine::HandleValidateLocks(Peer& peer, const ValidateLocks& message) {
-  CountRequest(peer);
+  CountRequest();
   commits_.HandleValidateLocks(peer, message);
 }
 
 void Engine::HandleStageWrites(Peer& peer, const StageWrites& message) {
-  CountRequest(peer);
+  CountRequest();
   commits_.HandleStageWrites(peer, message);
 }
 
 void Engine::HandleCommitOnePhase(Peer& peer, const CommitOnePhase& message) {
-  CountRequest(peer);
+  CountRequest();
   peer.last_write_time = iteration_start_time_;
   commits_.HandleCommitOnePhase(peer, message);
 }
 
 void Engine::HandlePrepare(Peer& peer, const Prepare& message) {
-  CountRequest(peer);
+  CountRequest();
   peer.last_write_time = iteration_start_time_;
   commits_.HandlePrepare(peer, message);
 }
 
 void Engine::HandleResolve(Peer& peer, const Resolve& message) {
+  if (message.action == Resolve::Action::kAbort &&
+      message.transaction.coordinator_id == peer.coordinator_id) {
+    call_queue_.CancelTransaction(peer, message.transaction.start_timestamp);
+  }
   outcomes_.HandleResolve(peer.channel.endpoint(), &peer, message);
 }
 
@@ -369,11 +399,8 @@ void Engine::HandleDeadlockProbe(Peer&, const DeadlockProbe& message) {
   ForwardDeadlockProbe(shard_, message);
 }
 
-void Engine::HandleReportShedding(Peer& peer, const ReportShedding& message) {
+void Engine::HandleReportShedding(Peer&, const ReportShedding& message) {
   shard_.refusals.AddRefusals(RefusalCause::kQueueingDelay, message.statement_count);
-  shard_.load_monitor.AddRefusals(message.statement_count);
-  // A coordinator that admits nothing would never learn that its limit has been raised.
-  shard_.SendStatus(peer, 0, OkStatus());
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): MessageHandlers needs a member.
@@ -383,7 +410,7 @@ void Engine::HandleFencingToken(Peer& peer, const FencingToken& message) {
 
 bool Engine::AdmitRequest(Peer& peer, uint64_t request_id, PartitionId partition,
                           size_t fiber_count) {
-  CountRequest(peer);
+  CountRequest();
   return PassFencingBarrier(peer, request_id, partition) &&
          AdmitFibers(peer, request_id, fiber_count);
 }
@@ -399,21 +426,18 @@ bool Engine::AdmitFibers(Peer& peer, uint64_t request_id, size_t fiber_count) co
   if (io::CanStartFibers(fiber_count)) [[likely]] {
     return true;
   }
-  shard_.SendStatus(
-      peer, request_id,
-      MakeError(errors::kRetryable,
-                "a leaf is overloaded: vm.max_map_count allows no more waiting requests"));
+  shard_.SendStatus(peer, request_id,
+                    MakeOverloadError("a leaf's vm.max_map_count allows no more waiting requests"));
   return false;
 }
 
-void Engine::CountRequest(Peer& peer) {
-  peer.has_sent_request = true;
+void Engine::CountRequest() {
   if (iteration_request_count_++ > 0) return;
   iteration_start_time_ = shard_.environment.clock->GetMonotonicTime();
   shard_.environment.loop->DeferFlush([this] {
     const Duration duration = shard_.environment.clock->GetMonotonicTime() - iteration_start_time_;
-    const size_t request_count = std::exchange(iteration_request_count_, 0);
-    shard_.load_monitor.AddIteration(request_count, duration);
+    iteration_request_count_ = 0;
+    shard_.busy_duration.store(shard_.busy_duration.load() + duration, std::memory_order_relaxed);
     if (const auto& pacer = shard_.options.query_pacer)
       pacer->CountShortRequests(std::exchange(iteration_short_call_count_, 0));
   });
@@ -453,6 +477,7 @@ void Engine::DropPeer(rpc::Endpoint endpoint) {
   const auto entry = peers_by_endpoint_.extract(endpoint);
   if (entry.empty()) return;
   Peer& peer = *entry.mapped();
+  call_queue_.DropPeer(peer);
   in_doubt_monitor_.HandlePeerLost(peer);
   table_lock_fence_.HandlePeerLost(peer);
   for (const auto& [request_id, operation] : peer.operations) operation->Cancel();
@@ -474,19 +499,15 @@ void Engine::Tick() {
   is_busy |= in_doubt_monitor_.Tick();
   is_busy |= log_closer_.Tick();
   for (const auto& [id, partition] : shard_.partitions) is_busy |= partition->pipeline().Tick();
-  size_t active_peer_count = 0;
-  for (const auto& [id, peer] : shard_.peers) {
-    active_peer_count += std::exchange(peer->has_sent_request, false) ? 1 : 0;
-    is_busy |= TickPeer(*peer);
-  }
-  shard_.load_monitor.UpdateLimit(active_peer_count, kTickPeriod);
+  for (const auto& [id, peer] : shard_.peers) is_busy |= TickPeer(*peer);
+  is_busy |= call_queue_.Tick();
   is_busy |= shard_.refusals.Tick();
-  if (is_busy || shard_.load_monitor.request_limit() != 0) ScheduleTick();
+  if (is_busy) ScheduleTick();
 }
 
 bool Engine::TickPeer(Peer& peer) {
   const bool has_deferred_messages = peer.channel.Tick();
-  if (peer.operations.empty() && peer.snapshots.empty() &&
+  if (!peer.HasRequests() && peer.snapshots.empty() &&
       !shard_.branches.HasCoordinator(peer.coordinator_id)) {
     peer.silent_tick_count = 0;
     return has_deferred_messages;

@@ -5,6 +5,7 @@
 
 #include "io/fiber.h"
 #include "replication/replicated_log.h"
+#include "transaction/participant/admission/call_queue.h"
 #include "transaction/participant/call_assembler.h"
 #include "transaction/participant/change_log_service.h"
 #include "transaction/participant/clock_fence.h"
@@ -96,13 +97,18 @@ class Engine final : public replication::PrimaryObserver {
   // Refuses the request for `partition`, and returns false, if its fencing token has to wait.
   bool PassFencingBarrier(Peer& peer, uint64_t request_id, PartitionId partition);
 
-  // Calls `start(program)` if `call`, which needs `fiber_count` fibers, may start.
-  template <typename Starter>
-  void StartCall(Peer& peer, const Call& call, size_t fiber_count, Starter start);
+  // Returns the program of `call`, or null after closing the link for a malformed call.
+  CachedProgramPointer TakeProgram(Peer& peer, const Call& call) const;
+  // `Message` is derived from Call.
+  template <typename Message>
+  void QueueCall(Peer& peer, const Message& call);
+  template <typename Message>
+  void StartCall(Peer& peer, const Message& call, const CachedProgramPointer& program);
+  void StartPin(Peer& peer, const PinSnapshot& request);
   // See CallAssembler::CallHandler.
   bool StartAssembledCall(Peer& peer, std::string_view message);
   // Adds a request to the measurement of this loop iteration.
-  void CountRequest(Peer& peer);
+  void CountRequest();
   // Refuses the request and returns false if `fiber_count` more would exceed the fiber limit.
   bool AdmitFibers(Peer& peer, uint64_t request_id, size_t fiber_count = 1) const;
 
@@ -138,6 +144,7 @@ class Engine final : public replication::PrimaryObserver {
   ChangeLogService change_log_service_{&shard_, &log_closer_};
   ReadExecutor reads_{&shard_};
   WriteExecutor writes_{&shard_, &commits_, &finalizer_, &outcomes_};
+  CallQueue call_queue_{&shard_};
   CallAssembler assembler_;
   recovery::RecoveryService forced_recovery_{&shard_, &finalizer_, &outcomes_};
   io::FiberGroup barrier_fibers_;

@@ -110,8 +110,7 @@ std::optional<Duration> StreamingRun::ChoosePause() {
       query_pacer_ == nullptr ? Duration() : paced_query_.ChoosePause(now, *query_pacer_);
   if (pause == Duration() && step_count_ - slice_start_step_count_ < kStepsPerTimeSlice)
     return std::nullopt;
-  return query_pacer_ == nullptr ? pacer_.EndTimeSlice(now, shard_load_.GetTotalBusyDuration())
-                                 : pause;
+  return query_pacer_ == nullptr ? pacer_.EndTimeSlice(now, shard_busy_duration_) : pause;
 }
 
 Status StreamingRun::WaitForOutcome(WriteSet& write_set) {

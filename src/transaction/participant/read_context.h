@@ -12,7 +12,6 @@
 #include "io/environment.h"
 #include "io/fiber.h"
 #include "io/query_pacer.h"
-#include "transaction/participant/admission/load_monitor.h"
 #include "transaction/participant/admission/scan_pacer.h"
 #include "transaction/participant/versions/row_view.h"
 #include "transaction/protocol/protocol.h"
@@ -158,14 +157,14 @@ class StreamingRun final : public ReadContext {
 
   // `send_chunk` runs on the scan loop. Without `query_pacer`, the run has a ScanPacer of its own.
   StreamingRun(const Call* call, std::string* output, const io::Environment& shard_environment,
-               const LoadMonitor* shard_load, io::QueryPacer* query_pacer,
+               const std::atomic<Duration>* shard_busy_duration, io::QueryPacer* query_pacer,
                std::shared_ptr<ScanSignals> signals, ChunkSender send_chunk)
       : ReadContext(call, output),
         chunk_size_(signals->window_size / signals->GetFullCredit()),
         full_credit_(signals->GetFullCredit()),
         shard_environment_(shard_environment),
         clock_(*shard_environment.clock),
-        shard_load_(*shard_load),
+        shard_busy_duration_(*shard_busy_duration),
         query_pacer_(query_pacer),
         signals_(std::move(signals)),
         send_chunk_(std::move(send_chunk)) {}
@@ -194,10 +193,10 @@ class StreamingRun final : public ReadContext {
   uint32_t full_credit_;
   const io::Environment& shard_environment_;
   const io::Clock& clock_;
-  const LoadMonitor& shard_load_;
+  const std::atomic<Duration>& shard_busy_duration_;
   io::QueryPacer* query_pacer_;
   io::PacedQuery paced_query_;
-  ScanPacer pacer_{clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration()};
+  ScanPacer pacer_{clock_.GetMonotonicTime(), shard_busy_duration_};
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
   size_t slice_start_step_count_ = 0;

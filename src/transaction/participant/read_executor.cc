@@ -8,6 +8,7 @@
 #include "access/retry_reason.h"
 #include "access/temporary_blocks.h"
 #include "base/errors.h"
+#include "base/overload_error.h"
 #include "io/phase_timer.h"
 #include "transaction/participant/read_context.h"
 #include "transaction/timed_wait.h"
@@ -490,8 +491,8 @@ class ReadExecutor::ReadOperation final : public Operation,
          ++poll_count) {
       if (poll_count == kMaxScanSlotPollCount) {
         executor_.shard_->refusals.AddRefusals(RefusalCause::kScans);
-        return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with scans",
-                         call_->targets[0].partition.id);
+        return MakeOverloadError("the leaf of partition {} has too many scans",
+                                 call_->targets[0].partition.id);
       }
       const io::PhaseScope phase(Phase::kLeafQueue);
       io::SleepFiber(kScanSlotPollPeriod);
@@ -518,7 +519,7 @@ class ReadExecutor::ReadOperation final : public Operation,
     const bool is_paced_as_query = (*program_->code)->IsPartOfStatement() &&
                                    std::ranges::none_of(call_->targets, &Call::Target::has_branch);
     StreamingRun run(
-        &*call_, &output_, shard_.environment, &shard_.load_monitor,
+        &*call_, &output_, shard_.environment, &shard_.busy_duration,
         is_paced_as_query ? shard_.options.query_pacer.get() : nullptr, signals_,
         [&](std::string chunk, size_t split_size) {
           shard_loop->Post([this, &scans, split_size, chunk = std::move(chunk)] {
@@ -583,6 +584,7 @@ void ReadExecutor::HandleRead(Peer& peer, const Read& call, const CachedProgramP
     return shard_->SendStatus(peer, call.request_id, std::move(status));
   }
   fibers_.Start([&] {
+    io::SetFiberWorkClass(io::WorkClass::kTransaction);
     std::make_shared<ReadOperation>(this, peer, call, program)
         ->Execute(*thread, std::move(missing_block));
   });
@@ -591,8 +593,8 @@ void ReadExecutor::HandleRead(Peer& peer, const Read& call, const CachedProgramP
 Status ReadExecutor::CheckFiberLimit(const Read& call) const {
   if (fibers_.size() < shard_->options.max_fiber_count / 4) return OkStatus();
   shard_->refusals.AddRefusals(RefusalCause::kWaitingReads);
-  return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded",
-                   call.targets[0].partition.id);
+  return MakeOverloadError("the leaf of partition {} has too many waiting reads",
+                           call.targets[0].partition.id);
 }
 
 std::shared_ptr<Snapshot> ReadExecutor::FindSharedSnapshot(PartitionEpoch target) const {

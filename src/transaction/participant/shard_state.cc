@@ -52,6 +52,7 @@ Operation::Operation(ShardState* shard, Peer& peer, uint64_t request_id)
       coordinator_id_(peer.coordinator_id),
       request_id_(request_id),
       fencing_token_(peer.GetFencingToken(request_id)),
+      window_(peer.GetWindow(request_id)),
       poll_window_length_(shard->arrival.poll_window.length) {
   // Only a malformed request repeats an id. The end of the link could not cancel the earlier one.
   if (Operation* earlier = std::exchange(peer.operations[request_id], this)) earlier->Cancel();
@@ -68,6 +69,7 @@ Peer* Operation::FindPeer() const { return shard_->FindPeer(peer_id_); }
 
 void Operation::SendReply(Reply& reply) const {
   reply.request_id = request_id_;
+  reply.window = window_;
   if (Peer* peer = FindPeer()) shard_->SendReply(*peer, reply);
 }
 
@@ -115,9 +117,7 @@ bool ShardState::IsJobThread(const Peer& peer) const {
 void ShardState::SendReply(Peer& peer, Reply& reply) const {
   if (reply.has_writes) peer.last_write_time = std::max(peer.last_write_time, last_commit_time);
   if (reply.timestamp == 0) reply.timestamp = clock.latest();
-  reply.request_limit = load_monitor.request_limit();
-  // A request that waits for a lock is no load, and must not use up its coordinator's limit.
-  if (reply.request_limit != 0) reply.request_limit += peer.lock_waiter_count;
+  if (reply.window.limit == 0) reply.window = peer.GetWindow(reply.request_id);
   reply.scan_parallelism = options.scan_parallelism;
   reply.is_low_on_space = is_low_on_space;
   if (clock_generation != 0)

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <atomic>
 #include <chrono>
 #include <deque>
 #include <memory>
@@ -17,7 +18,6 @@
 #include "replication/replicated_log.h"
 #include "topology/control_client.h"
 #include "topology/lock_report.pb.h"
-#include "transaction/participant/admission/load_monitor.h"
 #include "transaction/participant/admission/refusal_log.h"
 #include "transaction/participant/admission/write_backlog.h"
 #include "transaction/participant/admission/write_throttle.h"
@@ -45,6 +45,13 @@ struct Peer {
     return last_token.request_id == request_id ? last_token.map_version : 0;
   }
 
+  // Returns the default window unless the request is just leaving the shard's CallQueue.
+  CallWindow GetWindow(uint64_t request_id) const {
+    return starting_call.request_id == request_id ? starting_call.window : CallWindow();
+  }
+
+  bool HasRequests() const { return !operations.empty() || queued_call_count != 0; }
+
   void SetProgram(uint32_t slot, CachedProgramPointer program) {
     if (slot >= programs.size()) programs.resize(slot + 1);
     programs[slot] = std::move(program);
@@ -57,6 +64,8 @@ struct Peer {
   absl::btree_map<uint64_t, Operation*> operations;                // By request id.
   absl::btree_map<uint64_t, std::shared_ptr<Snapshot>> snapshots;  // By snapshot id.
   FencingToken last_token;
+  CallStarted starting_call;
+  size_t queued_call_count = 0;  // See CallQueue.
   // Its node was removed. Account statements no longer wait for that node, so it starts no call.
   bool is_removed = false;
   // The latest Ping::clock_query that was sent, and the latest that was answered.
@@ -66,10 +75,8 @@ struct Peer {
   bool is_clock_overdue = false;
   // When it last started a write or a commit, or had a write committed.
   std::optional<MonotonicTime> last_write_time;
-  int lock_waiter_count = 0;
   int silent_tick_count = 0;
-  int progress_tick_count = 0;    // Since the last Operation::ReportProgress().
-  bool has_sent_request = false;  // Since the last tick.
+  int progress_tick_count = 0;  // Since the last Operation::ReportProgress().
 };
 
 // When a request has reached a shard, and when the shard has begun to execute it.
@@ -115,6 +122,7 @@ class Operation {
   }
 
   bool is_cancelled() const { return is_cancelled_; }
+  const CallWindow& window() const { return window_; }
 
   Duration poll_window_length() const { return poll_window_length_; }
 
@@ -128,6 +136,7 @@ class Operation {
   uint64_t coordinator_id_;
   uint64_t request_id_;
   uint64_t fencing_token_;
+  CallWindow window_;  // For its replies.
   Duration poll_window_length_;
   bool is_cancelled_ = false;
 };
@@ -211,7 +220,8 @@ struct ShardState : EngineDependencies {
   // The tables with rows so large that only a few threads at a time should read them.
   absl::flat_hash_set<TableId> large_row_tables;
   absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
-  LoadMonitor load_monitor;
+  // The time that the loop has spent on requests. Scan loops read it.
+  std::atomic<Duration> busy_duration{};
   WriteBacklog write_backlog{environment.clock};
   WriteThrottle write_throttle{environment.clock};
   RefusalLog refusals;

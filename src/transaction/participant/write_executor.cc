@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/overload_error.h"
 #include "transaction/participant/admission/store_backpressure.h"
 #include "transaction/participant/spill/spilled_output.h"
 #include "transaction/participant/write_operation.h"
@@ -136,8 +137,7 @@ Status WriteExecutor::CheckTarget(TransactionId id, const WriteCall& call,
   if (branch == nullptr && (!may_hold_locks || call.targets.size() > 1) &&
       shard_->write_backlog.ShouldShed(program)) {
     shard_->refusals.AddRefusals(RefusalCause::kQueueingDelay);
-    return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with long writes",
-                     partition_id);
+    return MakeOverloadError("the leaf of partition {} has too many long writes", partition_id);
   }
   if (call.admitted_catalog_version != 0) {
     const access::TableVersion admitted{access::kReadOnlyBarrierId, call.admitted_catalog_version};

@@ -55,6 +55,7 @@ WriteOperation::WriteOperation(ShardState* shard, Peer& peer, const WriteCall& c
 }
 
 void WriteOperation::RunTarget(size_t index) {
+  io::SetFiberWorkClass(io::WorkClass::kTransaction);
   // The targets wait concurrently, and the reply has the phases of the last one to finish.
   std::optional<io::PhaseTimer> target_timer;
   if (targets_.size() > 1) {

@@ -13,6 +13,7 @@
 #include "base/phase_times.h"
 #include "base/time.h"
 #include "transaction/protocol/codec.h"
+#include "transaction/protocol/flow.h"
 #include "transaction/protocol/hybrid_clock.h"
 #include "transaction/protocol/message_codec.h"
 #include "transaction/protocol/transaction_id.h"
@@ -91,6 +92,7 @@ enum class MessageType : uint8_t {
   kFetchOutput,
   kClockHeader,
   kRegisterSnapshot,
+  kCallStarted,
 };
 
 // Starts every payload of a coordinator that has joined a generation of the cluster clock.
@@ -161,6 +163,8 @@ struct Call {
   List<Target> targets;
   // Set if the snapshot is not pinned, so that the shard takes it from its history.
   ClusterTime snapshot_time;
+  // Each message encodes it last, where release 0.4.1 omits and ignores it.
+  FlowId flow;
   TL_ENCODED_FIELDS(request_id, program_slot, transaction, snapshot_id, shared_arguments, targets,
                     snapshot_time)
 };
@@ -177,7 +181,7 @@ struct Read : Call {
   // Sorted. With `snapshot_time`: the partitions that are read on a former primary.
   List<PartitionId> moved_partitions;
   TL_ENCODED_FIELDS_AFTER(Call, read_timestamp, chunk_window, releases_snapshot, has_newer_catalog,
-                          moved_partitions)
+                          moved_partitions, flow)
 };
 
 // What follows if a request is chosen as the victim of a deadlock.
@@ -224,7 +228,7 @@ struct WriteCall : Call {
   uint64_t call_number = 0;
   RowSharing row_sharing = RowSharing::kNone;
   bool keeps_unchanged_rows = false;  // An increment that changes no row keeps its lock too.
-  // See DataSession::SetAdmittedCatalogVersion(). Each message encodes it last, where release 0.4.0
+  // See DataSession::SetAdmittedCatalogVersion(). Each message encodes it where release 0.4.0
   // omits and ignores it.
   uint64_t admitted_catalog_version = 0;
   TL_ENCODED_FIELDS_AFTER(Call, clock, lock_options, call_number, row_sharing, keeps_unchanged_rows)
@@ -233,13 +237,13 @@ struct WriteCall : Call {
 // Adds the program's locks and writes to the transaction's branches, which stay open.
 struct Write : WriteCall {
   static constexpr MessageType kType = MessageType::kWrite;
-  TL_ENCODED_FIELDS_AFTER(WriteCall, admitted_catalog_version)
+  TL_ENCODED_FIELDS_AFTER(WriteCall, admitted_catalog_version, flow)
 };
 
 // A whole transaction on one target: the shard commits the writes as soon as the program succeeds.
 struct WriteAndCommit : WriteCall {
   static constexpr MessageType kType = MessageType::kWriteAndCommit;
-  TL_ENCODED_FIELDS_AFTER(WriteCall, admitted_catalog_version)
+  TL_ENCODED_FIELDS_AFTER(WriteCall, admitted_catalog_version, flow)
 };
 
 // The partitions in which a transaction with several branches prepares.
@@ -263,7 +267,7 @@ struct Participants {
 struct WriteAndPrepare : WriteCall {
   static constexpr MessageType kType = MessageType::kWriteAndPrepare;
   Participants participants;
-  TL_ENCODED_FIELDS_AFTER(WriteCall, participants, admitted_catalog_version)
+  TL_ENCODED_FIELDS_AFTER(WriteCall, participants, admitted_catalog_version, flow)
 };
 
 // Ends the row sharing of a branch: waits for the outcome of its commit dependency, and locks the
@@ -337,7 +341,7 @@ struct Reply {
   Status status;
   // The highest prepare timestamp for Prepare; otherwise at least every timestamp that was read.
   Timestamp timestamp = 0;
-  // The requests that the coordinator may have in flight to this shard; zero means no limit.
+  // Only an overloaded shard of release 0.4.1 sets it, instead of `window`.
   uint32_t request_limit = 0;
   uint32_t scan_parallelism = 1;  // See EngineOptions.
   bool has_more_chunks = false;
@@ -365,10 +369,20 @@ struct Reply {
   ClusterTime revealed_time;
   // One element from cluster_version::kPeakLoad on, and none before.
   List<LeafTimes> times;
+  CallWindow window;  // For the flow of a call or a pin.
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_commit_dependency, chunk, write_conflicts,
                     split_chunk_size, partitions, read_positions, needs_staging, is_draining,
-                    is_low_on_space, output_part_counts, revealed_time, times)
+                    is_low_on_space, output_part_counts, revealed_time, times, window)
+};
+
+// Frees the window slot of a call that has begun and has not been answered for a while.
+// From cluster_version::kPeakLoad on.
+struct CallStarted {
+  static constexpr MessageType kType = MessageType::kCallStarted;
+  uint64_t request_id = 0;
+  CallWindow window;
+  TL_ENCODED_FIELDS(request_id, window)
 };
 
 // Large outputs of a write program precede their Reply, which omits them.
@@ -415,7 +429,8 @@ struct PinSnapshot {
   bool is_partial = false;
   List<PartitionEpoch> partitions;
   List<PartitionId> missing_partitions;  // As in SealSnapshot, as far as they are known.
-  TL_ENCODED_FIELDS(request_id, snapshot_id, is_partial, partitions, missing_partitions)
+  FlowId flow;
+  TL_ENCODED_FIELDS(request_id, snapshot_id, is_partial, partitions, missing_partitions, flow)
 };
 
 // The second round: fixes the snapshot's timestamp. It shares a send with the first read.
@@ -620,7 +635,7 @@ struct DeadlockProbe {
   TL_ENCODED_FIELDS(initiator, target, youngest, hop_count, victim_rank, blocking_call_number)
 };
 
-// For the shard's statistics. It answers with a Reply to no request, which has the current limit.
+// For the shard's statistics.
 struct ReportShedding {
   static constexpr MessageType kType = MessageType::kReportShedding;
   uint64_t statement_count = 0;
@@ -635,7 +650,7 @@ using WithAllMessages =
              ValidateLocks, StageWrites, CommitOnePhase, Prepare, Resolve, ResolveReply,
              OutcomeRelease, SchemaVersionBarrier, DeadlockProbe, ReportShedding, FencingToken,
              CallPart, AcknowledgeCallPart, OutputPart, FetchWrites, StoreWrites, FetchOutput,
-             ClockHeader, RegisterSnapshot>;
+             ClockHeader, RegisterSnapshot, CallStarted>;
 
 }  // namespace twinleaf::transaction
 

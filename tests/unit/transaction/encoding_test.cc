@@ -126,9 +126,9 @@ TEST(ChangeDecoderTest, RefusesACommitWithAMissingPart) {
 }
 
 TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
-  const Call call{1, 2, 3, 4, "s", {{{5, 6}, true, "a"}}, {10, 11}};
+  const Call call{1, 2, 3, 4, "s", {{{5, 6}, true, "a"}}, {10, 11}, {13, 14, true}};
   EXPECT_EQ(EncodeToString(Read{call, 7, 8, true, false}),
-            ParseHex("03 13000000 01020304 0173 01 0506 01 0161 0a0b 07 08 01 00 00"));
+            ParseHex("03 16000000 01020304 0173 01 0506 01 0161 0a0b 07 08 01 00 00 0d0e01"));
   const WriteCall write{call,
                         7,
                         {8, DeadlockPolicy::kRestartStatement, true, false, 3, 4},
@@ -140,7 +140,7 @@ TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
   const std::string baseline_fields =
       ParseHex("01020304 0173 01 0506 01 0161 0a0b 07 080201000304 09 02 01 05 020506");
   EXPECT_EQ(EncodeToString(WriteAndPrepare{write, {5, {5, 6}}}),
-            ParseHex("06 1d000000") + baseline_fields + ParseHex("0c"));
+            ParseHex("06 20000000") + baseline_fields + ParseHex("0c 0d0e01"));
   WriteAndPrepare decoded;
   EXPECT_TRUE(DecodeFields(baseline_fields, decoded));
   EXPECT_EQ(decoded.admitted_catalog_version, 0);
@@ -149,10 +149,12 @@ TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
   EXPECT_EQ(
       EncodeToString(Reply{
           .request_id = 1, .timestamp = 2, .has_writes = true, .partitions = {{5, 6, 7, "o"}}}),
-      ParseHex("08 1a000000 01 01 02 00 01 00010000 00 00 00 01 050607016f 00 000000 00 0000 00"));
-  // Releases before 0.5.0 ignore that last field, which is empty before cluster version 7.
-  EXPECT_TRUE(EncodeToString(Reply{.times = {{{1, 2, 3, 4, 5, 6}, 7, {8}}}})
-                  .ends_with(ParseHex("01 010203040506 07 0108")));
+      ParseHex("08 1d000000 01 01 02 00 01 00010000 00 00 00 01 050607016f 00 000000 00 0000 00 "
+               "000000"));
+  // Releases before 0.5.0 ignore the last two fields, which are empty before cluster version 7.
+  EXPECT_TRUE(
+      EncodeToString(Reply{.times = {{{1, 2, 3, 4, 5, 6}, 7, {8}}}, .window = {9, true, 10}})
+          .ends_with(ParseHex("01 010203040506 07 0108 09010a")));
 }
 
 TEST(MessageEncodingTest, MessageCanLackOrGainTrailingFields) {

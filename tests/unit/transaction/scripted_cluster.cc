@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/cluster_version.h"
 #include "rpc/messenger.h"
 #include "tests/support/simulated_storage/memory_row_store.h"
 #include "topology/change_log_state.h"
@@ -157,6 +158,7 @@ struct ScriptedCluster::Node {
         transport(messenger.AddShard(shard, environment), &cluster->sent_count_),
         fibers(environment.loop) {
     control.node_id = id;
+    messenger.SetClusterVersion(cluster_version::kSupported.max);
     TL_CHECK(messenger.Listen(environment).ok());
   }
 

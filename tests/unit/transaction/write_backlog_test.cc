@@ -22,7 +22,8 @@ class WriteBacklogTest : public testing::Test {
   }
 
   void SetUp() override {
-    ASSERT_EQ(Describe(newcomer.Run({Put(0, "new", "0")})), "");
+    // The second reply opens the window of the program's flow.
+    for (int i = 0; i < 2; ++i) ASSERT_EQ(Describe(newcomer.Run({Put(0, "new", "0")})), "");
     for (size_t i = 0; i < WriteBacklog::kMaxCallCount + 20; ++i) {
       writes.push_back(writers.emplace_back(&cluster).Start(MakeLongWrite(std::to_string(i))));
     }

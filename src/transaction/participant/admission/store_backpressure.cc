@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "base/errors.h"
+#include "base/overload_error.h"
 #include "io/fiber.h"
 #include "io/phase_timer.h"
 
@@ -15,8 +16,7 @@ constexpr Duration kBackpressurePollPeriod = std::chrono::milliseconds(5);
 }  // namespace
 
 Status MakeWriteOverloadError(PartitionId partition_id) {
-  return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with writes",
-                   partition_id);
+  return MakeOverloadError("the leaf of partition {} has too many waiting writes", partition_id);
 }
 
 bool IsAnyStoreStalled(const ShardState& shard) {

@@ -11,8 +11,8 @@
 
 namespace twinleaf::transaction {
 
-// Counts the write calls of one shard that wait for a time slice or a compute worker. LoadMonitor
-// misses this queue, because a loop iteration resumes only a few of them and so stays short.
+// Counts the write calls of one shard that wait for a time slice or a compute worker. These calls
+// have begun, so the bound of CallQueue does not cover them.
 class WriteBacklog {
  public:
   static constexpr size_t kMaxCallCount = 256;

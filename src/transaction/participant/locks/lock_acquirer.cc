@@ -1,13 +1,12 @@
 #include "transaction/participant/locks/lock_acquirer.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "access/data_session.h"
 #include "access/retry_reason.h"
 #include "base/errors.h"
+#include "base/overload_error.h"
 #include "io/phase_timer.h"
 #include "transaction/participant/locks/deadlock_detector.h"
 #include "transaction/participant/spill/spilled_runs.h"
@@ -234,15 +233,9 @@ bool LockAcquirer::IsQueueOverloaded() const {
 Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
   if (IsQueueOverloaded()) {
     shard_.refusals.AddRefusals(RefusalCause::kLockQueue);
-    return MakeError(errors::kRetryable,
-                     "more than {} transactions wait for a row of partition {}; try again",
-                     shard_.options.max_lock_waiter_count, branch_.partition->id());
+    return MakeOverloadError("more than {} transactions wait for a row of partition {}; try again",
+                             shard_.options.max_lock_waiter_count, branch_.partition->id());
   }
-  const auto count_waiter = [this](int change) {
-    if (Peer* peer = shard_.FindPeer(branch_.peer_id)) peer->lock_waiter_count += change;
-  };
-  count_waiter(1);
-  const absl::Cleanup end_wait = [&] { count_waiter(-1); };
   branch_.has_short_lock_wait = GetWaitTimeout() < access::kMinDeadlockCheckedWait;
   branch_.victim_rank = GetVictimRank(options_);
   branch_.first_revocable_call_number = options_.first_revocable_call_number;
