@@ -13,14 +13,18 @@
 namespace twinleaf::planner {
 namespace {
 
-bool CanBeReordered(const LogicalQuery& query, const LogicalStatement& statement) {
-  // A full-text search has the order of its relevance.
+// A full-text search has the order of its relevance.
+bool HasFulltextMatch(const LogicalQuery& query) {
   bool has_match = false;
   VisitAllNodes(query, [&](const expression::Expression& node) {
     has_match |= node.IsCall(expression::FunctionId::kFulltextMatch);
   });
-  return !has_match && query.order.empty() && query.windows.empty() && !query.rollup &&
-         !query.from.HasOrderedSource() && statement.volatile_call_count == 0 &&
+  return has_match;
+}
+
+bool CanBeReordered(const LogicalQuery& query, const LogicalStatement& statement) {
+  return !HasFulltextMatch(query) && query.order.empty() && query.windows.empty() &&
+         !query.rollup && !query.from.HasOrderedSource() && statement.volatile_call_count == 0 &&
          !statement.assigns_variables;
 }
 
@@ -109,7 +113,41 @@ std::vector<plan::SortKey> FindGroupOrder(const LogicalQuery& query) {
   return keys;
 }
 
+// Appends to `slots` the keys of the indexes by which `group` reads its tables.
+void CollectScannedKeys(const JoinGroup& group, plan::Slots& slots) {
+  for (const SourcePointer& source : group.sources) {
+    if (source->kind == Source::Kind::kOuterJoin) CollectScannedKeys(source->group, slots);
+    if (source->kind != Source::Kind::kTable) continue;
+    ExpressionList conditions = group.conditions;
+    std::erase_if(conditions, [&](const Expression& condition) {
+      return condition->HasAny(expression::kUsesSubqueries) ||
+             !Subtract(GetSlots(condition), source->slots).empty();
+    });
+    for (const uint32_t index : {optimizer::ChooseAccessPath(*source, conditions, {}).index, 0U}) {
+      for (const catalog::IndexColumn& column : source->table->indexes[index].columns) {
+        const Slot slot = source->first_slot + column.position;
+        if (std::ranges::count(slots, slot) == 0) slots.push_back(slot);
+      }
+    }
+  }
+}
+
 }  // namespace
+
+void OrderAllRows(LogicalQuery& query, const LogicalStatement& statement) {
+  if (!query.order.empty() || query.is_grouped || query.is_distinct || !query.windows.empty() ||
+      query.from.HasOrderedSource() || HasFulltextMatch(query)) {
+    return;
+  }
+  plan::Slots slots;
+  CollectScannedKeys(query.from, slots);
+  for (const Slot slot : slots) query.order.push_back({statement.slots.MakeReference(slot)});
+  if (query.from.sources.size() != 1) return;
+  const Source& source = *query.from.sources[0];
+  if (source.kind == Source::Kind::kDerived) OrderAllRows(*source.query, statement);
+  if (source.kind != Source::Kind::kAppend) return;
+  for (const Branch& branch : source.branches) OrderAllRows(*branch.query, statement);
+}
 
 void OrderLimitedRows(LogicalQuery& query, const LogicalStatement& statement) {
   if (!query.limit || query.is_grouped || query.is_distinct || query.from.sources.size() != 1 ||

@@ -16,6 +16,10 @@ void OrderLimitedRows(LogicalQuery& query, const LogicalStatement& statement);
 // Calls OrderLimitedRows() for the blocks within `root`, and for those of all subqueries.
 void OrderNestedLimitedRows(const LogicalQuery& root, const LogicalStatement& statement);
 
+// Gives the rows of `query`, however many, the order of the indexes that it reads, with the tables
+// of a join in their written order. It keeps an ORDER BY, and does not order groups.
+void OrderAllRows(LogicalQuery& query, const LogicalStatement& statement);
+
 // Returns `root`, the unresolved plan of `query`, with a plan::SortIfSmall if it needs one.
 plan::NodePointer OrderSmallResult(const LogicalQuery& query, plan::NodePointer root,
                                    const LogicalStatement& statement);

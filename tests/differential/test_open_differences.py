@@ -146,15 +146,6 @@ CASES = [
         for name, statements in CONFLICTING_VARIABLES.items()
     ),
     make_case(
-        "order-of-upserted-rows",
-        known_bug("journal/bugs/open/some-writes-differ-from-mysql.md"),
-        "CREATE TABLE s (id INT PRIMARY KEY)",
-        "INSERT INTO s VALUES " + ", ".join(f"({number})" for number in range(30)),
-        "CREATE TABLE t (id INT PRIMARY KEY, history TEXT)",
-        "INSERT INTO t SELECT 1, id FROM s ON DUPLICATE KEY UPDATE history = CONCAT(history, s.id)",
-        "SELECT history FROM t",
-    ),
-    make_case(
         "bit-function-in-text-column",
         known_bug("journal/bugs/open/some-writes-differ-from-mysql.md"),
         "CREATE TABLE t (bits BIT(8), label TEXT)",

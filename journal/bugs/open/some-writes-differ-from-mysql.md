@@ -2,12 +2,11 @@
 
 **Found by** independent model-run tests of the fixes for upserts and for [copied `BIT` values](../fixed/sql/bit-copied-as-bytes.md).
 
-**Symptom.** Without `ORDER BY`, `INSERT ... SELECT ... ON DUPLICATE KEY UPDATE` takes its rows in the order of the partitions, and MySQL in that
-of the index. So the result differs if several rows update one row. A `TEXT` or `BLOB` gets the bytes of a function or subquery of the type `BIT`,
+**Symptom.** A `TEXT` or `BLOB` gets the bytes of a function or subquery of the type `BIT`,
 where MySQL stores digits. The message of `INSERT IGNORE` counts a row that violates a check in `Records` and `Duplicates`, and MySQL's does not.
 
-**Cause.** The rows of the query arrive unsorted. The assignment knows only the type of its source, and the message only the number of rows that
+**Cause.** The assignment knows only the type of its source, and the message only the number of rows that
 were not inserted.
 
-**Tests.** The cases `order-of-upserted-rows` and `bit-function-in-text-column` and `test_ignored_check_violation_is_no_duplicate` in
+**Tests.** The case `bit-function-in-text-column` and `test_ignored_check_violation_is_no_duplicate` in
 `tests/differential/test_open_differences.py` are expected to fail.

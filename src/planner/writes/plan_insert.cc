@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "binder/quotient_digits.h"
+#include "planner/implicit_order.h"
 #include "planner/statement_planner.h"
 #include "planner/writes/upsert_reads.h"
 #include "types/latin1.h"
@@ -69,26 +70,14 @@ void AddSourceColumns(const LogicalQuery& query, const binder::Namespace& from_c
   }
 }
 
-// Gives an unordered scan of one table the order of its index, which it has on a single server. The
-// rows may refer to the ids that they get in that order.
-void OrderByScannedIndex(const SlotTable& slots, LogicalQuery& query) {
-  const auto has_subquery = [](const Expression& condition) {
-    return condition->HasAny(expression::kUsesSubqueries);
-  };
-  if (!query.order.empty() || query.limit || query.is_grouped || query.is_distinct ||
-      !query.windows.empty() || query.from.sources.size() != 1 ||
-      query.from.sources[0]->kind != Source::Kind::kTable ||
-      std::ranges::any_of(query.from.conditions, has_subquery)) {
-    return;
-  }
-  const Source& source = *query.from.sources[0];
-  for (const uint32_t index :
-       {optimizer::ChooseAccessPath(source, query.from.conditions, {}).index, 0U}) {
-    for (const catalog::IndexColumn& column : source.table->indexes[index].columns) {
-      query.order.push_back({slots.MakeReference(source.first_slot + column.position)});
-    }
-    if (index == 0) break;
-  }
+// Returns whether `query`, whose outputs go to `columns`, leaves the AUTO_INCREMENT column of
+// `table` to the server. A copied column is assumed to have ids.
+bool GeneratesIds(const catalog::Table& table, const std::vector<uint32_t>& columns,
+                  const LogicalQuery& query) {
+  const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
+  if (!position) return false;
+  const size_t index = std::ranges::find(columns, *position) - columns.begin();
+  return index == columns.size() || !IsColumn(query.outputs[index].value);
 }
 
 // Returns whether the order of the rows of `query` is independent of the partitions.
@@ -457,8 +446,13 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
                       binder_.queries().BindQuery(*statement.query, nullptr));
   if (query->outputs.size() != target.columns.size()) return MakeValueCountError(1);
   binder::KeepQuotientDigits(*query, /*is_stored=*/true, logical_.slots);
-  const bool needs_order = query->order.empty() && target.source->table->ReferencesItself();
-  if (needs_order) OrderByScannedIndex(logical_.slots, *query);
+  const catalog::Table& table = *target.source->table;
+  const bool needs_order = query->order.empty() && table.ReferencesItself();
+  // The order decides which of two duplicates remains, and which id each row gets.
+  if (needs_order || statement.is_replace || statement.is_ignore ||
+      !statement.on_duplicate_key_update.empty() || GeneratesIds(table, target.columns, *query)) {
+    OrderAllRows(*query, logical_);
+  }
   std::vector<plan::Assignment> steps;
   for (size_t i = 0; i < target.columns.size(); ++i) {
     const Output& output = query->outputs[i];
@@ -488,9 +482,9 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   }
   // Otherwise a parent may exist already, and an earlier write of it could fail. If the rows have a
   // defined order, IGNORE skips a child that precedes its parent.
-  insert->writes_parents_first = needs_order &&
-                                 insert->on_duplicate == plan::Insert::OnDuplicate::kFail &&
-                                 !(insert->is_ignore && HasDefinedOrder(*query));
+  insert->writes_parents_first =
+      needs_order && insert->on_duplicate == plan::Insert::OnDuplicate::kFail &&
+      !(insert->is_ignore && query->from.sources.size() <= 1 && HasDefinedOrder(*query));
   if (context_.reads_summaries_from_snapshot && IsSummary(*query))
     logical_.default_lock = GetDefaultLock(*statement.query, /*locks_all_reads=*/false);
   return FinishInsert({.sources = {MakeDerivedSource(query)}}, {}, values, *insert);
