@@ -38,6 +38,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The rate of restoring a copy](design/copy-rate.md)
 - [Deadlocks and overload](design/deadlocks-and-overload.md)
 - [Degraded nodes](design/degraded-nodes.md)
+- [Ranges and joins from conditions of another form](design/derived-conditions.md)
 - [Testing answers against MySQL](design/differential-testing.md)
 - [A short edit cycle, and checked documents](design/edit-cycle.md)
 - [Immutable push operators over one slot array](design/execution-model.md)
@@ -778,6 +779,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [A filter of information_schema by a variable got error 1267](bugs/fixed/sql/information-schema-filtered-by-variable.md)
 - [A subquery or window lost an implied order](bugs/fixed/sql/inherited-order.md)
 - [INSERT IGNORE into a self-referencing table kept the later duplicate](bugs/fixed/sql/insert-ignore-parent-order.md)
+- [INSERT ... SELECT resolved duplicates in the order of the partitions](bugs/fixed/sql/insert-select-order.md)
 - [An invalid date literal found no rows instead of an error](bugs/fixed/sql/invalid-date-literal.md)
 - [The invalid value of an ENUM could not be copied](bugs/fixed/sql/invalid-enum-copy.md)
 - [A joined UPDATE skipped a row that its own cascade had moved](bugs/fixed/sql/joined-update-after-cascade.md)

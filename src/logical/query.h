@@ -167,10 +167,13 @@ StatusOr<Expression> ConvertToMergedType(const Expression& value, const DataType
 // ''.
 Expression MakeGroupKey(const Expression& value);
 
+inline bool IsPlainText(const DataType& type) {
+  return type.IsString() && !type.HasMembers() && !type.IsBinaryString();
+}
+
 // Returns whether different texts of `type` can be equal, as 'a' and 'A' or 'a' and 'a ' are.
 inline bool HasEqualTexts(const DataType& type) {
-  return type.IsString() && !type.HasMembers() && !type.IsBinaryString() &&
-         type.collation != Collation::kUtf8mb4NoPadBin;
+  return IsPlainText(type) && type.collation != Collation::kUtf8mb4NoPadBin;
 }
 
 // Returns the type of a value that is computed from `type`. Drivers read TINYINT(1) as a boolean.

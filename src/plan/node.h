@@ -50,7 +50,8 @@ struct KeyValue {
 // Returns whether equal keys mean that the comparison is true, and raises no warning.
 inline bool IsEqualityOfKeys(const DataType& column, const DataType& operand) {
   return (column.IsInteger() && operand.IsInteger() && column.id != TypeId::kYear) ||
-         (column.IsString() && operand.IsString() && !column.HasMembers());
+         (column.IsString() && operand.IsString() && !column.HasMembers() &&
+          (column.IsBinaryString() || !operand.IsBinaryString()));
 }
 
 struct Bound {

@@ -54,7 +54,7 @@ def test_mistyped_operands_get_the_answer_of_mysql_or_a_refusal(
     assert refusal_counts.total() <= MAX_REFUSAL_COUNTS[workload][is_prepared], refusal_counts
 
 
-@pytest.mark.parametrize("workload", ["access_paths", "prefixes"])
+@pytest.mark.parametrize("workload", ["access_paths", "prefixes", "derived_ranges"])
 def test_index_searches_equal_the_table_scans_of_mysql(workload, mysql_port, twinleaf_ports):
     reports = [
         report

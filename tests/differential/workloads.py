@@ -5,6 +5,7 @@ import random
 from collections.abc import Callable, Iterator
 
 from tests.differential.access_paths import generate_access_paths, generate_prefix_searches
+from tests.differential.derived_ranges import generate_derived_ranges
 from tests.differential.expressions import (
     CHOICES,
     DATE_KINDS,
@@ -234,6 +235,7 @@ WORKLOADS: dict[str, Callable[[random.Random], Iterator[Statement]]] = {
     "reports": generate_reports,
     "access_paths": generate_access_paths,
     "prefixes": generate_prefix_searches,
+    "derived_ranges": generate_derived_ranges,
     "writes": lambda generator: generate_queries(generator, write_probability=0.6),
 }
 # These have operands of unrelated types, which Twinleaf may refuse.

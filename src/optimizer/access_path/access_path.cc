@@ -459,8 +459,12 @@ AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjunct
   const auto is_candidate = [](const AccessPath& path) {
     return path.is_ordered || !path.ranges.empty();
   };
-  best.has_competitor = !IsPointLookup(source, best) &&
-                        (std::ranges::count_if(paths, is_candidate) > 1 || has_unused_global_index);
+  // A wide range of a secondary index costs more than a scan of the table.
+  const bool competes_with_scan = best.index != 0 && !order.has_limit && !source.has_forced_index &&
+                                  best.route.kind == plan::Route::Kind::kAll;
+  best.has_competitor =
+      !IsPointLookup(source, best) && (std::ranges::count_if(paths, is_candidate) > 1 ||
+                                       has_unused_global_index || competes_with_scan);
   double row_count = best.row_count;
 
   for (const AccessPath& path : paths) row_count = std::min(row_count, path.row_count);

@@ -11,6 +11,7 @@ namespace twinleaf::optimizer {
 namespace {
 
 using expression::FunctionId;
+using logical::IsPlainText;
 
 // A conjunction multiplies the alternatives of its terms only up to this number.
 constexpr size_t kMaxProductSize = 4096;
@@ -63,8 +64,49 @@ bool AddsConstraint(const Boxes& other, const Boxes& boxes) {
   return false;
 }
 
-// Returns bounds of the values of `column` that match the LIKE `pattern`.
-StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& pattern) {
+// Returns the relation that is true exactly if `function` is false.
+std::optional<FunctionId> FindOppositeRelation(FunctionId function) {
+  constexpr std::pair<FunctionId, FunctionId> kOpposites[] = {
+      {FunctionId::kEqual, FunctionId::kNotEqual},
+      {FunctionId::kLess, FunctionId::kGreaterOrEqual},
+      {FunctionId::kGreater, FunctionId::kLessOrEqual}};
+  for (const auto& [first, second] : kOpposites) {
+    if (function == first) return second;
+    if (function == second) return first;
+  }
+  return std::nullopt;
+}
+
+// Returns whether `column = value` compares the bytes of a text column. Texts with equal bytes are
+// equal in every collation, so the key of `value` finds all matches.
+bool ComparesBytes(const Expression& column, const Expression& value) {
+  return IsPlainText(column->type()) && value->type().IsBinaryString();
+}
+
+// Returns whether `column = value` compares two texts in a collation such as utf8mb4_bin.
+bool ComparesCodePoints(const Expression& column, const Expression& value) {
+  if (!IsPlainText(column->type()) || !IsPlainText(value->type()) ||
+      GetLegacySuffixLength(column->type())) {
+    return false;
+  }
+  const StatusOr<DataType> comparison = expression::GetComparisonType(*column, *value);
+  return comparison.ok() && GetCollationInfo(comparison->collation).weighting == Weighting::kBytes;
+}
+
+// Returns bounds, in any collation, of the texts that differ from `value` only in trailing spaces.
+StatusOr<Constraint> MakePaddedTextBounds(const Expression& value) {
+  TL_ASSIGN_OR_RETURN(const Expression lower, expression::MakeCall(FunctionId::kRtrim, {value}));
+  const Expression suffix =
+      expression::MakeConstant(Value::String(" \xff"), DataType::Text(2, value->type().collation));
+  TL_ASSIGN_OR_RETURN(const Expression upper,
+                      expression::MakeCall(FunctionId::kConcat, {lower, suffix}));
+  return Constraint{.lower = {{lower}}, .upper = {{upper}}};
+}
+
+// Returns bounds of the values of `column` that match the LIKE `pattern`. Without `escape`, the
+// escape character is a backslash or absent.
+StatusOr<Constraint> MakePrefixBounds(const DataType& column, Expression pattern,
+                                      const Expression& escape) {
   using expression::MakeCall;
   using expression::MakeConstant;
   constexpr uint32_t kMaxPaddedLength = 3072;
@@ -72,6 +114,13 @@ StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& 
     return MakeConstant(Value::String(text),
                         DataType::Text(text.size(), pattern->type().collation));
   };
+  if (escape != nullptr) {
+    // The escape character can be a letter, so the prefix must end before it.
+    TL_ASSIGN_OR_RETURN(const Expression delimiter,
+                        MakeCall(FunctionId::kCoalesce, {escape, make_string("")}));
+    TL_ASSIGN_OR_RETURN(pattern, MakeCall(FunctionId::kSubstringIndex,
+                                          {pattern, delimiter, MakeConstant(Value::Int(1))}));
+  }
   TL_ASSIGN_OR_RETURN(
       const Expression prefix,
       MakeCall(FunctionId::kRegexpSubstr, {pattern, make_string("^[0-9A-Za-z @.:/-]*")}));
@@ -126,34 +175,19 @@ class RangeFinder {
     const ExpressionList& arguments = condition->arguments();
     if (function == FunctionId::kAnd) return AnalyzeConjunction(arguments);
     if (function == FunctionId::kOr) return AnalyzeDisjunction(arguments);
-    if (condition->IsCall(expression::kRelations) && function != FunctionId::kNotEqual) {
-      Boxes boxes = AnalyzeComparison(function, arguments[0], arguments[1], /*is_mirrored=*/false);
-      if (!boxes.empty()) return boxes;
-      return AnalyzeComparison(function, arguments[1], arguments[0], /*is_mirrored=*/true);
+    if (condition->IsCall(expression::kRelations)) {
+      return AnalyzeRelation(function, arguments[0], arguments[1]);
     }
-    if (function == FunctionId::kNotEqual) {
-      Boxes boxes = AnalyzeExclusion(arguments[0], std::span(arguments).last(1));
-      if (!boxes.empty()) return boxes;
-      return AnalyzeExclusion(arguments[1], std::span(arguments).first(1));
-    }
-    if (function == FunctionId::kNot && arguments[0]->IsCall(FunctionId::kIn)) {
-      const std::span operands(arguments[0]->arguments());
-      return AnalyzeExclusion(operands[0], operands.subspan(1));
-    }
-    if (function == FunctionId::kNot && arguments[0]->IsCall(FunctionId::kIsNull) &&
-        arguments[0]->arguments()[0]->type().nullable) {
-      return MakeBoxes(arguments[0]->arguments()[0],
-                       {.excluded = {expression::MakeConstant(Value::Null())}});
-    }
+    if (function == FunctionId::kNot) return AnalyzeNegation(arguments[0]);
     if (function == FunctionId::kIsNull) {
       return MakeBoxes(
           arguments[0],
           {.equal = {{expression::MakeConstant(Value::Null()), /*matches_null=*/true}}});
     }
-    // NO_BACKSLASH_ESCAPES gives an empty escape.
-    if (function == FunctionId::kLike &&
-        (arguments.size() == 2 || arguments[2]->constant() == Value::String("")))
-      return AnalyzeLike(arguments[0], arguments[1]);
+    if (function == FunctionId::kLike) return AnalyzeLike(arguments);
+    if (function == FunctionId::kBetween && !IsColumn(arguments[0])) {
+      return AnalyzeEnclosingColumns(arguments[0], arguments[1], arguments[2]);
+    }
     if (function != FunctionId::kIn && function != FunctionId::kBetween) return {};
     const bool is_range = function == FunctionId::kBetween;
     if (!std::all_of(arguments.begin() + 1, arguments.end(), [&](const Expression& value) {
@@ -168,6 +202,66 @@ class RangeFinder {
     for (size_t i = 1; i < arguments.size(); ++i) {
       boxes.push_back(std::move(MakeBoxes(arguments[0], {.equal = {{arguments[i]}}})[0]));
     }
+    return boxes;
+  }
+
+  // Analyzes the rows for which `condition` is false.
+  Boxes AnalyzeNegation(const Expression& condition) const {
+    const FunctionId function = condition->function_id();
+    const ExpressionList& arguments = condition->arguments();
+    if (function == FunctionId::kNot) return Analyze(arguments[0]);
+    if (function == FunctionId::kIn) {
+      return AnalyzeExclusion(arguments[0], std::span(arguments).subspan(1));
+    }
+    if (function == FunctionId::kIsNull) {
+      if (!arguments[0]->type().nullable) return {};
+      return MakeBoxes(arguments[0], {.excluded = {expression::MakeConstant(Value::Null())}});
+    }
+    if (function == FunctionId::kAnd || function == FunctionId::kOr) {
+      ExpressionList negations;
+      for (const Expression& term : arguments) {
+        StatusOr<Expression> negation = expression::MakeCall(FunctionId::kNot, {term});
+        if (!negation.ok()) return {};
+        negations.push_back(*std::move(negation));
+      }
+      return function == FunctionId::kOr ? AnalyzeConjunction(negations)
+                                         : AnalyzeDisjunction(negations);
+    }
+    if (function == FunctionId::kBetween) {
+      if (!IsUsable(arguments[0], arguments[1], /*is_range=*/true) ||
+          !IsUsable(arguments[0], arguments[2], /*is_range=*/true)) {
+        return {};
+      }
+      return {MakeBoxes(arguments[0], {.upper = {{arguments[1], /*is_inclusive=*/false}}})[0],
+              MakeBoxes(arguments[0], {.lower = {{arguments[2], /*is_inclusive=*/false}}})[0]};
+    }
+    const std::optional<FunctionId> opposite = FindOppositeRelation(function);
+    return opposite ? AnalyzeRelation(*opposite, arguments[0], arguments[1]) : Boxes();
+  }
+
+  Boxes AnalyzeRelation(FunctionId function, const Expression& left,
+                        const Expression& right) const {
+    Boxes boxes = AnalyzeComparison(function, left, right, /*is_mirrored=*/false);
+    if (!boxes.empty()) return boxes;
+    return AnalyzeComparison(function, right, left, /*is_mirrored=*/true);
+  }
+
+  // Analyzes `value BETWEEN first AND last`. All three operands decide the type of the comparison.
+  Boxes AnalyzeEnclosingColumns(const Expression& value, const Expression& first,
+                                const Expression& last) const {
+    const auto is_comparable = [&](const Expression& column) {
+      return IsColumn(column) && CanCompareByKey(column, value, /*is_range=*/true);
+    };
+    const DataType& type = first->type();
+    if (!is_comparable(first) || !is_comparable(last) ||
+        !(HaveSameKeyEncoding(type, last->type()) || (type.HasDate() && last->type().HasDate()))) {
+      return {};
+    }
+    Boxes boxes = AnalyzeComparison(FunctionId::kLessOrEqual, first, value, /*is_mirrored=*/false);
+    Boxes others =
+        AnalyzeComparison(FunctionId::kGreaterOrEqual, last, value, /*is_mirrored=*/false);
+    if (boxes.empty()) return others;
+    if (!others.empty()) Narrow(others[0], boxes[0]);
     return boxes;
   }
 
@@ -205,9 +299,17 @@ class RangeFinder {
 
   Boxes AnalyzeComparison(FunctionId function, const Expression& column, const Expression& value,
                           bool is_mirrored) const {
+    if (function == FunctionId::kNotEqual) return AnalyzeExclusion(column, {&value, 1});
     const bool is_equality =
         function == FunctionId::kEqual || function == FunctionId::kNullSafeEqual;
-    if (!IsUsable(column, value, !is_equality)) return {};
+    if (!IsUsable(column, value, !is_equality)) {
+      if (function != FunctionId::kEqual || !IsKnownOperand(column, value) ||
+          !ComparesCodePoints(column, value)) {
+        return {};
+      }
+      StatusOr<Constraint> bounds = MakePaddedTextBounds(value);
+      return bounds.ok() ? MakeBoxes(column, *std::move(bounds)) : Boxes();
+    }
     if (is_equality)
       return MakeBoxes(column, {.equal = {{value, function == FunctionId::kNullSafeEqual}}});
     const plan::Bound bound{
@@ -219,13 +321,20 @@ class RangeFinder {
 
   // Bounds the column by the leading letters and digits of the pattern. They form no contractions,
   // and the byte 0xff, which no text column holds, has the highest weight.
-  Boxes AnalyzeLike(const Expression& column, const Expression& pattern) const {
+  Boxes AnalyzeLike(const ExpressionList& arguments) const {
+    const Expression& column = arguments[0];
+    const Expression& pattern = arguments[1];
+    // NO_BACKSLASH_ESCAPES gives an empty escape.
+    const bool has_escape = arguments.size() > 2 && arguments[2]->constant() != Value::String("");
+    if (has_escape && (!IsKnownOperand(column, arguments[2]) || !arguments[2]->type().IsString()))
+      return {};
     if (!IsUsable(column, pattern, /*is_range=*/true) || !column->type().IsString() ||
         !pattern->type().IsString() || column->type().IsBinaryString() ||
         pattern->type().IsBinaryString()) {
       return {};
     }
-    StatusOr<Constraint> bounds = MakePrefixBounds(column->type(), pattern);
+    StatusOr<Constraint> bounds =
+        MakePrefixBounds(column->type(), pattern, has_escape ? arguments[2] : nullptr);
     return bounds.ok() ? MakeBoxes(column, *std::move(bounds)) : Boxes();
   }
 
@@ -233,12 +342,17 @@ class RangeFinder {
     return IsColumn(column) ? std::ranges::find(key_, column->index()) - key_.begin() : key_.size();
   }
 
-  bool IsUsable(const Expression& column, const Expression& value, bool is_range) const {
+  // Returns whether `column` is in the key, and `value` can be evaluated before the search.
+  bool IsKnownOperand(const Expression& column, const Expression& value) const {
     return FindPosition(column) < key_.size() &&
            !value->HasAny(excluded_properties_ | expression::kVolatile) &&
-           !ReadsAny(value, own_slots_) &&
+           !ReadsAny(value, own_slots_);
+  }
+
+  bool IsUsable(const Expression& column, const Expression& value, bool is_range) const {
+    return IsKnownOperand(column, value) &&
            (CanCompareByKey(column, value, is_range) ||
-            (!is_range && HasLegacyOperand(column, value)));
+            (!is_range && (HasLegacyOperand(column, value) || ComparesBytes(column, value))));
   }
 
   Boxes MakeBoxes(const Expression& column, Constraint constraint) const {

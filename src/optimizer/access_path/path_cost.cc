@@ -15,6 +15,34 @@ constexpr double kMinTableCost = 64;
 constexpr double kTableLockFactor = 8;
 // The rows that a filter rejects are often adjacent, so a limit prefers ranges without such rows.
 constexpr double kRejectionFactor = 2.5;
+// An entry that has all columns of the query costs little more than a row of a scan.
+constexpr double kCoveringIndexFactor = 1.2;
+// Many fetched rows do not stay in the processor's cache, while a long scan runs in batches. Each
+// row beyond kMaxCheapFetchCount then costs as much as this many scanned rows.
+constexpr double kLongFetchFactor = 14;
+constexpr double kMaxCheapFetchCount = 1000;
+
+// Returns whether the entries of the local index `position` have all of `slots`.
+bool CoversSlots(const Source& source, uint32_t position, SlotSet slots) {
+  for (const uint32_t index : {position, 0U}) {
+    for (const catalog::IndexColumn& column : source.table->indexes[index].columns) {
+      if (column.prefix_length == 0) slots.erase(source.first_slot + column.position);
+    }
+  }
+  for (const uint32_t column : source.table->shard_key) slots.erase(source.first_slot + column);
+  return slots.empty();
+}
+
+// Returns the cost of reading `entry_count` entries of a local secondary index, with their rows.
+double EstimateSecondaryIndexCost(const Source& source, uint32_t position, double entry_count,
+                                  bool takes_locks, const Estimator& estimator) {
+  if (takes_locks) return entry_count * kSecondaryIndexFactor;
+  if (CoversSlots(source, position, estimator.FindReadSlots(source.slots))) {
+    return entry_count * kCoveringIndexFactor;
+  }
+  const double cheap_count = std::min(entry_count, kMaxCheapFetchCount);
+  return cheap_count * kSecondaryIndexFactor + (entry_count - cheap_count) * kLongFetchFactor;
+}
 
 double EstimateEntries(const Source& source, const AccessPath& path, const Estimator& estimator) {
   const catalog::Index& index = source.table->indexes[path.index];
@@ -62,21 +90,27 @@ void EstimatePath(const Source& source, const ExpressionList& conjuncts, const O
     const double share = static_cast<double>(path.route.keys.size()) / estimator.partition_count();
     path.row_count = std::min(path.row_count, match_count + path.row_count * share);
   }
-  path.cost = path.row_count;
+  const bool takes_locks = source.lock || order.locks_ranges;
+  double entry_count = path.row_count;
   if (path.ranges.empty()) {
-    path.cost =
-        (path.cost + kMinTableCost) * (source.lock || order.locks_ranges ? kTableLockFactor : 1);
+    entry_count = (entry_count + kMinTableCost) * (takes_locks ? kTableLockFactor : 1);
   }
-  if (path.index != 0) path.cost *= is_global ? kGlobalIndexFactor : kSecondaryIndexFactor;
   const double search_count = EstimateSearchCount(source, conjuncts, path, estimator);
-  if (path.is_ordered) {
+  if (path.is_ordered && order.has_limit) {
     // Each partition reads up to its first match, and some up to the limit.
     double read_count = search_count + order.needed_row_count * std::sqrt(1 + search_count);
     if (path.row_count > match_count + 1) read_count *= kRejectionFactor;
-    path.cost = std::max(
-        1.0, path.cost * (order.has_limit ? read_count / std::max(match_count, read_count + 1)
-                                          : kOrderedFactor));
+    entry_count *= read_count / std::max(match_count, read_count + 1);
   }
+  if (path.index == 0) {
+    path.cost = entry_count;
+  } else if (is_global) {
+    path.cost = entry_count * kGlobalIndexFactor;
+  } else {
+    path.cost = EstimateSecondaryIndexCost(source, path.index, entry_count, takes_locks, estimator);
+  }
+  if (path.is_ordered)
+    path.cost = std::max(1.0, path.cost * (order.has_limit ? 1 : kOrderedFactor));
   path.cost += search_count;
 }
 

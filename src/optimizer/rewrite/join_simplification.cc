@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "optimizer/access_path/key_ranges.h"
+#include "optimizer/rewrite/implied_conditions.h"
 
 namespace twinleaf::optimizer {
 namespace {
@@ -85,9 +86,28 @@ void PropagateConstants(ExpressionList& conjuncts, const SlotSet& own_slots) {
 
 }  // namespace
 
+bool KeepsOnlyUnmatchedRows(const Source& source, const ExpressionList& conjuncts) {
+  return std::ranges::any_of(conjuncts, [&](const Expression& conjunct) {
+    if (!conjunct->IsCall(FunctionId::kIsNull) || !IsColumn(conjunct->arguments()[0])) return false;
+    const Slot slot = conjunct->arguments()[0]->index();
+    return std::ranges::any_of(source.group.sources, [&](const SourcePointer& inner) {
+      if (inner->kind != Source::Kind::kTable || !inner->slots.contains(slot)) return false;
+      const DataType& type = inner->table->columns[slot - inner->first_slot].type;
+      // IS NULL also selects the zero date of a NOT NULL column.
+      if (type.HasDate()) return false;
+      return !type.nullable ||
+             std::ranges::any_of(source.group.conditions, [&](const Expression& condition) {
+               return RejectsNulls(condition, {slot});
+             });
+    });
+  });
+}
+
 void SimplifyJoins(JoinGroup& group) {
   SimplifyOuterJoins(group);
-  if (group.sources.size() > 1) PropagateConstants(group.conditions, group.GetSlots());
+  if (group.sources.size() < 2) return;
+  AddConditionsImpliedByDisjunctions(group);
+  PropagateConstants(group.conditions, group.GetSlots());
 }
 
 }  // namespace twinleaf::optimizer

@@ -5,9 +5,12 @@
 
 namespace twinleaf::optimizer {
 
-// Turns outer joins into inner ones where it can, and adds the equalities with constants that
-// follow.
+// Turns outer joins into inner ones where it can, and adds the conditions that follow from
+// disjunctions and from equalities with constants.
 void SimplifyJoins(JoinGroup& group);
+
+// Returns whether `conjuncts` reject every row for which the outer join `source` finds a match.
+bool KeepsOnlyUnmatchedRows(const Source& source, const ExpressionList& conjuncts);
 
 }  // namespace twinleaf::optimizer
 

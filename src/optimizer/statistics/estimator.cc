@@ -16,6 +16,8 @@ using expression::FunctionId;
 constexpr double kEqualitySelectivity = 0.05;
 constexpr double kFulltextSelectivity = 1e-3;
 constexpr double kOtherSelectivity = 0.3;
+// Applications give both bounds to select few rows, as in a join with short periods.
+constexpr double kUnknownIntervalSelectivity = 1e-3;
 constexpr double kMinNegationSelectivity = 1e-3;
 // Of a longer IN list or disjunction, this many terms stand for all.
 constexpr size_t kMaxEvaluatedTermCount = 8;
@@ -45,6 +47,9 @@ bool IsSimpleExpression(const Expression& value, const SlotSet& allowed_slots) {
 
 void Estimator::AddTables(const LogicalQuery& query) {
   for (const Source* source : ListTables(query)) tables_[source->first_slot] = source->table;
+  VisitAllNodes(query, [&](const expression::Expression& node) {
+    if (node.kind() == ExpressionKind::kColumn) read_slots_.insert(node.index());
+  });
 }
 
 double Estimator::EstimateTableRows(TableId table_id) const {
@@ -153,8 +158,8 @@ double Estimator::EstimateRangeSelectivity(const plan::IndexRange& range,
         std::min(LookUpSelectivity(key[i], std::move(terms)).value_or(kEqualitySelectivity),
                  IsColumn(part.value) ? LookUpSelectivity(part.value->index(), {}).value_or(1) : 1);
   }
-  const double guess =
-      (range.lower ? kOtherSelectivity : 1) * (range.upper ? kOtherSelectivity : 1);
+  double guess = range.lower || range.upper ? kOtherSelectivity : 1;
+  if (range.lower && range.upper) guess = kUnknownIntervalSelectivity;
   if ((!range.lower && !range.upper && range.excluded.empty()) || !IsSimpleBound(range.lower) ||
       !IsSimpleBound(range.upper) ||
       !std::ranges::all_of(range.excluded,

@@ -28,6 +28,9 @@ class Estimator {
   // Makes the columns of the tables of `query` known, but not those of its subqueries.
   void AddTables(const LogicalQuery& query);
 
+  // Returns those of `slots` that the known queries read.
+  SlotSet FindReadSlots(const SlotSet& slots) const { return Intersect(slots, read_slots_); }
+
   const EstimateInputs& inputs() const { return inputs_; }
   double partition_count() const { return statistics_.partition_count; }
 
@@ -60,6 +63,7 @@ class Estimator {
   InputEvaluator evaluator_;
   EstimateInputs inputs_;
   std::map<Slot, catalog::TablePointer> tables_;  // By Source::first_slot.
+  SlotSet read_slots_;
   std::map<std::pair<Slot, ExpressionList>, std::optional<double>> selectivities_;
 };
 

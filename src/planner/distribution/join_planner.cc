@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "optimizer/join_order/join_order.h"
+#include "optimizer/rewrite/join_simplification.h"
 #include "optimizer/rewrite/subquery_rewriter.h"
 #include "planner/distribution/expression_planner.h"
 #include "planner/distribution/hash_keys.h"
@@ -93,15 +94,16 @@ StatusOr<Stream> JoinPlanner::JoinInOrder(const optimizer::JoinOrder& joins,
       continue;
     }
     const bool is_outer = source->kind == Source::Kind::kOuterJoin;
-    const JoinStep step{.source = *source,
-                        .conjuncts = is_outer ? source->group.conditions : conjuncts,
-                        .match_count = match_count,
-                        .keeps_left_side = is_outer || request.run_count || stream.is_ordered ||
-                                           stream.needed_row_count ||
-                                           !source->earlier_slots.empty(),
-                        .has_limit = order.has_limit,
-                        .is_semi_join = is_semi_join,
-                        .is_repeated = request.run_count.has_value()};
+    const JoinStep step{
+        .source = *source,
+        .conjuncts = is_outer ? source->group.conditions : conjuncts,
+        .match_count = match_count,
+        .keeps_left_side = is_outer || request.run_count || stream.is_ordered ||
+                           stream.needed_row_count || !source->earlier_slots.empty(),
+        .has_limit = order.has_limit,
+        .is_semi_join = is_semi_join,
+        .is_anti_join = is_outer && optimizer::KeepsOnlyUnmatchedRows(*source, conjuncts),
+        .is_repeated = request.run_count.has_value()};
     TL_RETURN_IF_ERROR(JoinSource(step, stream));
     if (stream.needed_row_count) stream.needed_row_count = needed_row_count;
     if (is_outer) TL_RETURN_IF_ERROR(expressions_.ApplyFilter(conjuncts, stream));
@@ -146,6 +148,11 @@ Status JoinPlanner::JoinSource(const JoinStep& step, Stream& left) {
     (is_link ? links : own_conjuncts).push_back(conjunct);
   }
   TL_ASSIGN_OR_RETURN(Stream right, sources_.PlanSource(step.source, own_conjuncts, {}));
+  return JoinByCheaperMethod(step, std::move(links), left, right);
+}
+
+Status JoinPlanner::JoinByCheaperMethod(const JoinStep& step, ExpressionList links, Stream& left,
+                                        Stream& right) {
   const double row_count = std::max(1.0, left.row_count * step.match_count);
   double cost = left.cost + right.cost;
   bool is_hashed = true;
@@ -159,6 +166,12 @@ Status JoinPlanner::JoinSource(const JoinStep& step, Stream& left) {
     if (step.is_semi_join && !lookup.is_open) {
       TL_ASSIGN_OR_RETURN(const bool is_joined, TrySemiJoin(step, right.cost, left));
       if (is_joined) return OkStatus();
+    }
+    // The first match decides. A locking read still locks all of them.
+    if (step.is_anti_join && lookup.is_open && lookup.residual.empty() &&
+        !lookup.reads_latest_rows) {
+      lookup.cost = expressions_.EstimateFirstRowCost(lookup);
+      lookup.Push(plan::Limit{.limit = {expression::MakeConstant(Value::Int(1))}});
     }
     if (needs_lookups || PrefersLookups(step, links, left, right, lookup)) {
       cost = left.cost + left.row_count * lookup.cost;

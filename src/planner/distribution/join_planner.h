@@ -34,6 +34,7 @@ class JoinPlanner {
     bool keeps_left_side;
     bool has_limit;  // The rows after the first few in the requested order may not be needed.
     bool is_semi_join = false;  // Nothing after the step reads the slots of `source`.
+    bool is_anti_join = false;  // A later filter rejects all left rows that have a match.
     bool is_repeated = false;   // The join is started for each of many outer rows.
   };
 
@@ -49,9 +50,11 @@ class JoinPlanner {
                                         const Stream& left, const Stream& right,
                                         const Stream& lookup) const;
 
-  // These three replace `left` by the join.
+  // These four replace `left` by the join.
   Status JoinSource(const JoinStep& step, Stream& left);
   // Nested joins recurse through JoinSource(), so its stack frame must not have their streams.
+  [[gnu::noinline]] Status JoinByCheaperMethod(const JoinStep& step, ExpressionList links,
+                                               Stream& left, Stream& right);
   [[gnu::noinline]] StatusOr<bool> TrySemiJoin(const JoinStep& step, double max_cost, Stream& left);
   [[gnu::noinline]] Status JoinStreams(const JoinStep& step, const ExpressionList& links,
                                        bool is_hashed, Stream& left, Stream& right);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
+#include "io/fiber.h"
 #include "logical/traversal.h"
 #include "logical/volatile_tables.h"
 #include "optimizer/join_order/row_estimates.h"
@@ -19,15 +21,20 @@ namespace {
 
 constexpr double kVirtualRowCount = 1e3;
 constexpr double kRecursionRowCount = 1e3;
+// The binder limits the levels of nesting, but the size of their stack frames depends on the
+// compiler.
+constexpr size_t kMinStackReserve = size_t{64} << 10;
 
 }  // namespace
 
 StatusOr<Stream> SourcePlanner::PlanSource(const Source& source, const ExpressionList& conjuncts,
                                            const optimizer::OrderRequest& order) {
   TL_RETURN_IF_ERROR(statement_.ChargeWork(4 + conjuncts.size() / 16));
+  if (io::GetRemainingStackSize() < kMinStackReserve) {
+    return MakeError(errors::kNestingTooDeep, "The statement and its views are nested too deeply");
+  }
   if (source.kind == Source::Kind::kTable && !source.is_read_once) {
-    TL_ASSIGN_OR_RETURN(Stream rows, tables_.PlanTable(source, conjuncts, order));
-    return locks_.LockFormerKeys(source, std::move(rows));
+    return PlanTable(source, conjuncts, order);
   }
   std::pair key(&source, conjuncts);
   const auto found = planned_sources_.find(key);
@@ -35,6 +42,12 @@ StatusOr<Stream> SourcePlanner::PlanSource(const Source& source, const Expressio
   StatusOr<Stream> stream = PlanNestedSource(source, conjuncts);
   if (stream.ok()) planned_sources_.emplace(std::move(key), *stream);
   return stream;
+}
+
+StatusOr<Stream> SourcePlanner::PlanTable(const Source& source, const ExpressionList& conjuncts,
+                                          const optimizer::OrderRequest& order) {
+  TL_ASSIGN_OR_RETURN(Stream rows, tables_.PlanTable(source, conjuncts, order));
+  return locks_.LockFormerKeys(source, std::move(rows));
 }
 
 StatusOr<Stream> SourcePlanner::PlanNestedSource(const Source& source,
@@ -95,8 +108,7 @@ StatusOr<Stream> SourcePlanner::PlanBufferedTable(const Source& source,
     (slots.empty() ? own_conjuncts : links).push_back(conjunct);
     AddAll(slots, &outer_slots);
   }
-  TL_ASSIGN_OR_RETURN(Stream stream, tables_.PlanTable(source, own_conjuncts, {}));
-  TL_ASSIGN_OR_RETURN(stream, locks_.LockFormerKeys(source, std::move(stream)));
+  TL_ASSIGN_OR_RETURN(Stream stream, PlanTable(source, own_conjuncts, {}));
   TL_RETURN_IF_ERROR(expressions_.ApplyResidual(stream));
   stream.Close();
   stream.Push(plan::Materialize{.keys = FindHashKeys(links, source.slots, outer_slots)});

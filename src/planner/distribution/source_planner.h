@@ -32,6 +32,10 @@ class SourcePlanner {
   StatusOr<Stream> PlanDerived(const LogicalQuery& query, const ExpressionList& conjuncts);
 
  private:
+  // Nested joins recurse through PlanSource(), so its stack frame must not have this stream.
+  [[gnu::noinline]] StatusOr<Stream> PlanTable(const Source& source,
+                                               const ExpressionList& conjuncts,
+                                               const optimizer::OrderRequest& order);
   StatusOr<Stream> PlanNestedSource(const Source& source, const ExpressionList& conjuncts);
   StatusOr<Stream> PlanVirtualTable(const Source& source, const ExpressionList& conjuncts);
   StatusOr<Stream> PlanJsonTable(const Source& source, const ExpressionList& conjuncts);
