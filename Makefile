@@ -38,12 +38,15 @@ test: test-fast
 	command -v npm || echo npm | scripts/install-packages /dev/stdin
 	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(TEST_WORKERS) --dist loadfile \
 	  --ignore tests/faults/test_faults.py
-	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(FAULT_WORKERS) tests/faults/test_faults.py
+	PATH="$(CURDIR)/build/tools/bin:$$PATH" flock build/idle-machine.lock \
+	  /usr/bin/python3 -m pytest -q -n $(FAULT_WORKERS) tests/faults/test_faults.py
 
-sanitize: configure
-	scripts/run-sanitizers $(JOBS) build unit cluster
+sanitize:
+	scripts/install-packages scripts/build-packages.txt
+	scripts/run-sanitizers $(JOBS)
 
-lint: configure
+lint:
+	scripts/install-packages scripts/build-packages.txt
 	scripts/install-packages scripts/packages.txt
 	scripts/install-tools ruff
 	/usr/bin/python3 scripts/check_documents.py

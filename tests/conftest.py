@@ -33,7 +33,14 @@ def pytest_configure():
 
 def pytest_collection_modifyitems(items):
     """Starts the longest modules first, so that parallel workers finish together."""
-    names = ("heavy_clients", "differential", "concurrency", "input_limits")
+    names = (
+        "heavy_clients",
+        "differential",
+        "concurrency",
+        "input_limits",
+        "log_archive",
+        "migration",
+    )
     items.sort(key=lambda item: item.path.stem.removeprefix("test_") not in names)
 
 

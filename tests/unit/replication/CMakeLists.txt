@@ -1,1 +1,1 @@
-twinleaf_add_test(replication twinleaf_replication twinleaf_simulated_storage)
+twinleaf_add_test(replication SHARD_COUNT 2 twinleaf_replication twinleaf_simulated_storage)

@@ -1,1 +1,1 @@
-twinleaf_add_test(row_store twinleaf_storage twinleaf_simulated_io)
+twinleaf_add_test(row_store SHARD_COUNT 4 twinleaf_storage twinleaf_simulated_io)
