@@ -2,7 +2,8 @@
 
 `python3 -m tests.cluster.operations.test_stored_formats VERSION` adds the archives of a new
 release: its data directories and a backup. Archives of earlier releases never change. Commit
-fbb7d93 wrote pre-0.3.0, commit 7ac74d8 wrote 0.3.0, and commit b9f2862d wrote 0.4.0.
+fbb7d93 wrote pre-0.3.0, commit 7ac74d8 wrote 0.3.0, commit b9f2862d wrote 0.4.0, and commit
+9cac3534 wrote 0.4.1.
 """
 
 import contextlib
@@ -137,6 +138,28 @@ def test_release_data_opens(archive_path):
         assert versions == {(5).to_bytes(4, "little")}
 
 
+@pytest.mark.parametrize(("release", "cluster_version"), [("0.4.0", 5), ("0.4.1", 6)])
+def test_one_finalization_activates_the_newest_version(release, cluster_version):
+    list_versions = (
+        "SELECT DISTINCT cluster_version, max_cluster_version FROM information_schema.leaves"
+    )
+    with (
+        open_archive(ARCHIVE_DIRECTORY / f"{release}.tar.xz") as (cluster, directory),
+        cluster.connect() as connection,
+    ):
+        [(active_version, newest_version)] = query(connection, list_versions)
+        assert active_version == cluster_version < newest_version
+        query(connection, "FINALIZE UPGRADE")
+        assert query(connection, list_versions) == [(newest_version, newest_version)]
+        wait_until(
+            lambda: not query(connection, "SHOW SCHEMA JOBS WHERE state = 'running'"),
+            "the jobs of the finalization",
+        )
+        expected_answers = json.loads((directory / "answers.json").read_text())
+        assert read_answers(cluster, expected_answers) == expected_answers
+        add_users(cluster, [1000])
+
+
 def list_legacy_columns(connection):
     sql = "SELECT table_name, column_name FROM information_schema.LEGACY_COLLATION_COLUMNS"
     return query(connection, sql)
@@ -262,8 +285,8 @@ def find_reported_partitions(connection, condition):
 @pytest.mark.parametrize(
     "name",
     [
-        *(f"single-copy/{version}" for version in ("0.2.0", "0.3.0", "0.4.0")),
-        *(f"killed-partner/{version}" for version in ("0.3.0", "0.4.0")),
+        *(f"single-copy/{version}" for version in ("0.2.0", "0.3.0", "0.4.0", "0.4.1")),
+        *(f"killed-partner/{version}" for version in ("0.3.0", "0.4.0", "0.4.1")),
     ],
 )
 def test_leaf_that_had_the_only_copy_serves(name):
@@ -338,14 +361,16 @@ def test_witness_files_of_an_earlier_release_detect_a_stale_disk_image(name):
     assert count_payments_after_refusal(name, "disk") == 0
 
 
-def test_force_fetches_the_witness_logs_of_an_earlier_release():
-    name = "disk-before-failover/0.4.0"
+@pytest.mark.parametrize("version", ["0.4.0", "0.4.1"])
+def test_force_fetches_the_witness_logs_of_an_earlier_release(version):
+    name = f"disk-before-failover/{version}"
     assert count_payments_after_refusal(name, "disk is old", [1, 3]) == PAYMENT_COUNT
 
 
-def test_witness_logs_of_an_earlier_release_complete_a_stale_disk_image():
+@pytest.mark.parametrize("version", ["0.4.0", "0.4.1"])
+def test_witness_logs_of_an_earlier_release_complete_a_stale_disk_image(version):
     with (
-        open_archive(ARCHIVE_DIRECTORY / "old-disk/0.4.0.tar.xz") as (cluster, _),
+        open_archive(ARCHIVE_DIRECTORY / f"old-disk/{version}.tar.xz") as (cluster, _),
         cluster.connect() as connection,
     ):
         assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
