@@ -1,5 +1,6 @@
 add_subdirectory(aggregator)
 add_subdirectory(harness)
+add_subdirectory(overload)
 
 # Runs ranges of seeds; docs/internals/simulator.md describes it.
 add_executable(twinleaf-simulate runner/main.cc)

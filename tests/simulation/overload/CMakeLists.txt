@@ -1,0 +1,1 @@
+twinleaf_add_test(overload SHARD_COUNT 4 twinleaf_bench twinleaf_simulated_aggregator)
