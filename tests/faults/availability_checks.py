@@ -25,6 +25,7 @@ PROMISED_OUTAGE_SECONDS = 10
 SUSPICION_SECONDS = 0.5
 DISCONNECTION_ERRORS = (CONNECTION_ERROR, SHUTDOWN_ERROR)
 LOCKED_ROW_MESSAGE = "a row belongs to a prepared transaction"
+LOST_COMMIT_CHECK = "row locked by a lost commit"
 DEADLOCK_KINDS = (Kind.TRANSFER, Kind.ORDER, Kind.POSTING)
 
 
@@ -41,7 +42,7 @@ class Expectation:
     allows_unknown_outcomes: bool = False
     # See find_locked_keys. This needs a pair that is out of service, and a failed aggregator.
     allows_locked_rows: bool = False
-    # See is_blocked_by_lost_commit, which is the narrower rule for a killed aggregator.
+    # Errors for which is_blocked_by_lost_commit holds are violations of LOST_COMMIT_CHECK.
     lost_commit_decision_time: float | None = None
     # With a global index, an insert needs a partition that the client does not know. A table that
     # is newer than a REPEATABLE READ snapshot gives error 1412.
@@ -104,9 +105,10 @@ def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iter
                 is_aggregator_affected
                 or (needs_any_partition and expected.affected_keys)
                 or affected_keys.intersection(operation.keys)
-                or is_blocked_by_lost_commit(operation, operations, expected)
             ):
-                yield Violation("error on another partition", str(operation), is_safety=False)
+                is_blocked = is_blocked_by_lost_commit(operation, operations, expected)
+                check = LOST_COMMIT_CHECK if is_blocked else "error on another partition"
+                yield Violation(check, str(operation), is_safety=False)
         elif operation.error_code == OUTCOME_UNKNOWN_ERROR:
             if not expected.allows_unknown_outcomes:
                 yield Violation("unknown outcome", str(operation))

@@ -23,6 +23,9 @@ LIMIT_ERRORS = (1041, 1197, 1461, 3170, 3699)
 SMALL_ROW_COUNT = 10_000
 WIDE_ROW_BYTES = 4000
 MEBIBYTE = 1 << 20
+# A statement that exceeds READ_TIMEOUT_SECONDS is a violation, and one that exceeds this ends the
+# scenario before its other checks.
+HANG_TIMEOUT_SECONDS = 2 * READ_TIMEOUT_SECONDS
 
 
 def join_terms(count: int, pattern: str, separator: str = ",") -> str:
@@ -55,6 +58,7 @@ class HeavyClients:
         self._cluster = cluster
         self._database = database
         self.outcomes: Counter[int] = Counter()
+        self.slow_statements: list[str] = []
         with self._connect() as connection:
             for definition in (
                 "small (a INT, b INT, n INT, PRIMARY KEY (a, b), SHARD KEY (a))",
@@ -115,22 +119,14 @@ class HeavyClients:
     def sort_and_group(self) -> None:
         pairs = "small x, small y WHERE y.a < 1000"
         value = "x.n * 1000 + y.n"
-        count_sql = f"SELECT COUNT(DISTINCT {value}) FROM {pairs}"
-        client_count = 8
 
         def run_queries(connection: pymysql.Connection, _: int) -> None:
-            self._run(connection, count_sql, 10_000_000)
+            self._run(connection, f"SELECT COUNT(DISTINCT {value}) FROM {pairs}", 10_000_000)
             self._run(
                 connection, f"SELECT {value} v FROM {pairs} ORDER BY v LIMIT 9000000, 1", 9_000_000
             )
 
-        # The clients can share one aggregator thread, so their time depends on the machine. One
-        # that gets less than half of its share of the thread counts as starved.
-        start_time = time.monotonic()
-        self._run_clients(1, lambda connection, _: self._run(connection, count_sql, 10_000_000))
-        shared_seconds = client_count * (time.monotonic() - start_time)
-        timeout_seconds = max(READ_TIMEOUT_SECONDS, 2 * shared_seconds)
-        self._run_clients(client_count, run_queries, read_timeout=timeout_seconds)
+        self._run_clients(8, run_queries, HANG_TIMEOUT_SECONDS)
         with self._connect() as connection:
             values = "(SELECT x.n * 30 + y.n v FROM small x, small y WHERE y.a < 30) pairs"
             for selection, expected in (
@@ -219,14 +215,19 @@ class HeavyClients:
 
         self._run_clients(8, fill)
 
-    def _connect(self, **options: Any) -> pymysql.Connection:
-        return self._cluster.connect(database=self._database, max_allowed_packet=1 << 30, **options)
+    def _connect(self, read_timeout: int = READ_TIMEOUT_SECONDS) -> pymysql.Connection:
+        return self._cluster.connect(
+            database=self._database, max_allowed_packet=1 << 30, read_timeout=read_timeout
+        )
 
     def _run_clients(
-        self, count: int, run: Callable[[pymysql.Connection, int], object], **options: Any
+        self,
+        count: int,
+        run: Callable[[pymysql.Connection, int], None],
+        read_timeout: int = READ_TIMEOUT_SECONDS,
     ) -> None:
         def run_client(index: int) -> None:
-            with self._connect(**options) as connection:
+            with self._connect(read_timeout) as connection:
                 run(connection, index)
 
         with ThreadPoolExecutor(count) as pool:
@@ -234,12 +235,15 @@ class HeavyClients:
 
     def _run(self, connection: pymysql.Connection, sql: Any, expected: object = None) -> bool:
         """Returns False after a refusal. `expected` is the first value of each row, if given."""
+        start_time = time.monotonic()
         try:
             rows = query(connection, sql)
         except pymysql.MySQLError as error:
             assert error.args[0] in LIMIT_ERRORS, f"{error} for {sql[:100]}"
             self.outcomes[error.args[0]] += 1
             return False
+        if (seconds := time.monotonic() - start_time) > READ_TIMEOUT_SECONDS:
+            self.slow_statements.append(f"{seconds:.0f} s for {sql[:100]}")
         is_correct = expected is None or all(row[0] == expected for row in rows)
         assert is_correct, f"wrong result of {sql[:100]}"
         self.outcomes[0] += 1

@@ -34,6 +34,8 @@ def run_heavy_load(run: Experiment, load: Callable[[HeavyClients], None]) -> Non
     figures["refused_count"] = clients.outcomes.total() - clients.outcomes[0]
     if figures["outage_s"] > MAX_GAP_SECONDS:
         run.report("gap", f"{figures['outage_s']:.2f} s beside a heavy client", is_safety=False)
+    for description in clients.slow_statements:
+        run.report("slow statement", description, is_safety=False)
     for node, fraction in peaks.items():
         if fraction > max(1, MIN_ENFORCED_MEMORY_LIMIT / read_memory_limit(run.cluster)):
             run.report("memory", f"{node} reached {fraction:.0%} of its limit", is_safety=False)

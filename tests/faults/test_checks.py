@@ -6,6 +6,7 @@ import pytest
 
 from tests.faults.availability_checks import (
     LOCKED_ROW_MESSAGE,
+    LOST_COMMIT_CHECK,
     Expectation,
     check_errors,
     check_fencing,
@@ -198,7 +199,7 @@ def test_lost_commit_explains_only_its_locked_rows_until_its_decision(
         {1}, ["aggregator-0"], allows_unknown_outcomes=True, lost_commit_decision_time=8.5
     )
     checks = get_names(check_errors(operations, expected))
-    assert checks == ([] if is_explained else ["error on another partition"])
+    assert checks == [LOST_COMMIT_CHECK if is_explained else "error on another partition"]
 
 
 def test_answer_from_a_demoted_primary_is_detected():

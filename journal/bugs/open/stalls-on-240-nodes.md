@@ -43,3 +43,8 @@ worker raised the gap from 0.16 s to between 0.20 and 0.40 s, in three runs each
 **Tests.** `MapDeltaTest.VersionsShareTheirUnchangedPartitions` and
 `FailureDetectionTest.FailoverDoesNotSendTheWholeMapToTheVoters`. The gap in `test_heavy_client_disturbs_no_others` is an expected failure,
 and one of 2 s fails that test.
+
+## Slow statements in `heavy-sorts`
+
+Eight spilling `COUNT(DISTINCT ...)` over 10 million values share one aggregator thread. Each takes 76 s on an AMD EPYC, and over the scenario's limit of 120 s on an
+Intel Xeon, [as measured earlier](../fixed/limits/heavy-sorts-measures-speed.md). The test expects the violation `slow statement`.

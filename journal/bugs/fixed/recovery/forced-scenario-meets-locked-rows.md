@@ -11,4 +11,7 @@ The scenario has killed an aggregator since 739f4778, but did not declare that i
 killed aggregator, and only between that commit's start and the end of `FORCE`. A first version excused any error 1213 on those keys, as other scenarios
 with both faults do; an independent model-run review judged that too loose. The product is unchanged.
 
+**The excuse was withdrawn** after a further model-run review. These errors break promise 5, so the checker must not print `ok` for such a run. The same narrow rule now
+only names the violation, `row locked by a lost commit`. The scenario's test expects it as the open bug, and fails on every other violation.
+
 **Test.** `test_lost_commit_explains_only_its_locked_rows_until_its_decision` checks the rule.
