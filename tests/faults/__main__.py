@@ -26,10 +26,11 @@ from tests.faults.fault_cluster import FaultCluster
 from tests.faults.force_scenarios import FORCE_SCENARIOS
 from tests.faults.history import FinalState, Violation
 from tests.faults.network import Network
+from tests.faults.peak_scenarios import PEAK_SCENARIOS
 from tests.faults.scenarios import ROOT_SCENARIOS, SCENARIOS, STATEMENT_SCENARIOS
 
 DEFAULT_SCENARIOS = SCENARIOS | ROOT_SCENARIOS | STATEMENT_SCENARIOS
-ALL_SCENARIOS = DEFAULT_SCENARIOS | FORCE_SCENARIOS
+ALL_SCENARIOS = DEFAULT_SCENARIOS | FORCE_SCENARIOS | PEAK_SCENARIOS
 KEYS_PER_PARTITION = 4
 MINIMUM_KEY_COUNT = 512
 
@@ -40,7 +41,9 @@ def parse_arguments() -> argparse.Namespace:
         "scenarios",
         nargs="*",
         help=f"default: all of {', '.join(DEFAULT_SCENARIOS)}."
-        f" These lose writes, and so imply --rate=0: {', '.join(FORCE_SCENARIOS)}",
+        f" These lose writes, and so imply --rate=0: {', '.join(FORCE_SCENARIOS)}."
+        " These saturate the leaves with a load of their own, and need about two cores for each"
+        f" leaf: {', '.join(PEAK_SCENARIOS)}",
     )
     parser.add_argument("--aggregators", type=int, default=40)
     parser.add_argument("--leaves", type=int, default=200)
@@ -54,7 +57,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--keep", action="store_true", help="keep all histories and logs")
     arguments = parser.parse_args()
     arguments.scenarios = arguments.scenarios or list(DEFAULT_SCENARIOS)
-    if FORCE_SCENARIOS.keys() & arguments.scenarios:
+    if (FORCE_SCENARIOS | PEAK_SCENARIOS).keys() & arguments.scenarios:
         arguments.rate = 0
     if unknown := set(arguments.scenarios) - set(ALL_SCENARIOS):
         parser.error(f"unknown scenarios: {', '.join(sorted(unknown))}")

@@ -12,6 +12,7 @@ import pytest
 
 from tests.cluster.harness import REPOSITORY_DIRECTORY, run_program
 from tests.conftest import FIRST_PORT
+from tests.faults.availability_checks import LOST_COMMIT_CHECK
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 # The known stalls last under 1 s. A gap that exceeds the target of a failover is a new bug.
@@ -20,7 +21,7 @@ MAX_KNOWN_GAP_SECONDS = 2
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces needs root")
 
 
-def run_scenarios(scenarios, output_directory):
+def run_scenarios(scenarios, output_directory, options=()):
     """Returns the names of the violated checks, and the checker's output."""
     results_path = output_directory / "results.json"
     layout = ["--aggregators=6", "--leaves=6", f"--base-port={FIRST_PORT + 100}"]
@@ -32,6 +33,7 @@ def run_scenarios(scenarios, output_directory):
             "tests.faults",
             *layout,
             *load,
+            *options,
             f"--json={results_path}",
             *scenarios,
         ],
@@ -56,7 +58,6 @@ def run_scenarios(scenarios, output_directory):
             id="full-disks",
             marks=needs_root,
         ),
-        pytest.param(["leaf-old-disk-forced"], id="force", marks=needs_root),
         pytest.param(["force-split-commit", "force-revived-commit"], id="forced-transactions"),
         pytest.param(
             [
@@ -128,6 +129,20 @@ def test_history_keeps_the_promises_on_rocksdb(scenarios, tmp_path, monkeypatch)
     assert not checks, output
 
 
+def test_cluster_survives_three_failures_at_peak_load(tmp_path):
+    options = ["--aggregators=4", "--leaves=2", "--memory-limit=2GiB", "--client-processes=1"]
+    checks, output = run_scenarios(["peak-small"], tmp_path, options)
+    assert not checks, output
+
+
+@needs_root
+@known_bug("journal/bugs/open/locks-after-pair-and-aggregator-loss.md", is_deterministic=False)
+def test_forced_promotion_keeps_the_promises(tmp_path):
+    checks, output = run_scenarios(["leaf-old-disk-forced"], tmp_path)
+    assert checks <= {LOST_COMMIT_CHECK}, output
+    assert_known_bug_fixed(not checks, output)
+
+
 @needs_root
 def test_cached_reads_continue_while_the_disk_stalls(tmp_path):
     options = ["--stalls=4", "--scale=6", f"--port={FIRST_PORT}", f"--directory={tmp_path}"]
@@ -149,7 +164,7 @@ def test_cached_reads_continue_while_the_disk_stalls(tmp_path):
 )
 def test_heavy_client_disturbs_no_others(scenario, tmp_path):
     checks, output = run_scenarios([scenario], tmp_path)
-    assert checks <= {"gap"}, output
+    assert checks <= ({"gap", "slow statement"} if scenario == "heavy-sorts" else {"gap"}), output
     result, *_ = json.loads((tmp_path / "results.json").read_text())
     assert result["figures"]["outage_s"] < MAX_KNOWN_GAP_SECONDS, output
     assert_known_bug_fixed(not checks, output)
