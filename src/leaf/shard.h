@@ -20,7 +20,7 @@
 namespace twinleaf::leaf {
 
 // One single-threaded part of a leaf: the pair protocol and the transaction engine over one row
-// store. It handles the services kReplication, kCatchUp, kWitness, kRequest, kResolution and
+// store. It handles the services kReplication, kWitness, kRequest, kResolution and
 // kLoadStage.
 class Shard {
  public:

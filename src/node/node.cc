@@ -48,8 +48,7 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
                                                                .min_share = 0.2,
                                                                .max_share = 2,
                                                                .part_count = scan_parallelism});
-  options.replication.snapshot_budget =
-      std::make_shared<replication::SnapshotBudget>(options.replication.leaf_memory_size);
+  OpenCopyThread(options.replication);
   auto& scan_environments = options.scan_environments;
   for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
     scan_environments.push_back(
@@ -72,6 +71,16 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
   }
   OpenJobThreads(options.archive_storage);
   return OkStatus();
+}
+
+void Node::OpenCopyThread(replication::Options& options) {
+  // An overloaded leaf needs its second copy most, so this thread has no lower priority.
+  const io::Environment environment = runtime_->CreateLoop("copy", Priority::kNormal);
+  options.snapshot_budget = std::make_shared<replication::SnapshotBudget>(options.leaf_memory_size);
+  copy_service_ = std::make_unique<replication::CopyService>(
+      environment, agent_->GetMessenger().AddShard(replication::kCopyShard, environment),
+      options.snapshot_budget);
+  options.copy_service = copy_service_.get();
 }
 
 void Node::OpenJobThreads(const archive::StorageOptions& storage) {

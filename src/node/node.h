@@ -14,6 +14,7 @@
 #include "io/environment.h"
 #include "leaf/shard.h"
 #include "membership/control_agent.h"
+#include "replication/catch_up/copy_service.h"
 #include "replication/witness/witness_options.h"
 #include "replication/witness/witness_server.h"
 #include "storage/row_store.h"
@@ -82,6 +83,8 @@ class Node {
  private:
   topology::ControlClient* CreateControlClient(const io::Environment& environment);
   Status OpenWitness();
+  // Completes `options` with the leaf's snapshot budget and copy service.
+  void OpenCopyThread(replication::Options& options);
   void OpenJobThreads(const archive::StorageOptions& storage);
   void OpenClockServer(const transaction::ClockServerOptions& options);
   // On the loop and the transport of shard 0.
@@ -99,6 +102,7 @@ class Node {
   std::unique_ptr<transaction::recovery::WithdrawalRegistry> withdrawal_registry_;
   std::unique_ptr<transaction::ClockServer> clock_server_;
   std::vector<std::unique_ptr<storage::RowStore>> stores_;
+  std::unique_ptr<replication::CopyService> copy_service_;
   std::vector<std::unique_ptr<leaf::Shard>> shards_;
   std::vector<std::unique_ptr<transaction::Coordinator>> coordinators_;
   std::vector<std::unique_ptr<ddl::LeafWorker>> leaf_workers_;

@@ -12,6 +12,7 @@
 
 namespace twinleaf::replication {
 
+class CopyService;
 class SnapshotBudget;
 
 // Tests turn these off, one at a time, to show that a checker detects the consequence. No flag or
@@ -66,6 +67,8 @@ struct Options {
   // the shard has its own.
   uint64_t leaf_memory_size = uint64_t{1} << 30;
   std::shared_ptr<SnapshotBudget> snapshot_budget;
+  // The leaf's copy thread, which must outlive the shard. Without one, snapshots consist of rows.
+  CopyService* copy_service = nullptr;
   // Runs just before the node terminates because the row store is too damaged to take writes, if
   // every partition of the shard has an in-sync copy elsewhere. It may remove the shard's files.
   std::function<void()> damaged_store_handler;

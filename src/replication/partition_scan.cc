@@ -10,13 +10,20 @@ constexpr size_t kChunkSize = size_t{256} << 10;
 
 }  // namespace
 
+std::string EncodeMetadata(const storage::RowStore& store, PartitionId partition) {
+  std::string batch;
+  for (const auto& [key, value] : storage::ListMetadata(store.GetMetadata(partition))) {
+    storage::AppendMutation({.key = key, .value = value}, &batch);
+  }
+  return batch;
+}
+
 PartitionScan::PartitionScan(const storage::RowStore& store, PartitionId partition,
                              std::shared_ptr<storage::RowReader> snapshot)
-    : store_(store), partition_(partition), snapshot_(std::move(snapshot)) {
-  for (const auto& [key, value] : storage::ListMetadata(store.GetMetadata(partition))) {
-    storage::AppendMutation({.key = key, .value = value}, &metadata_);
-  }
-}
+    : store_(store),
+      partition_(partition),
+      snapshot_(std::move(snapshot)),
+      metadata_(EncodeMetadata(store, partition)) {}
 
 Status PartitionScan::ReadChunk() {
   if (cursor_ == nullptr) {

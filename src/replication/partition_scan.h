@@ -9,6 +9,9 @@
 
 namespace twinleaf::replication {
 
+// Returns the present metadata of `partition` as a write batch of puts, in key order.
+std::string EncodeMetadata(const storage::RowStore& store, PartitionId partition);
+
 // The committed state of one partition as of the construction, as write batches of puts. Equal
 // states give equal chunks.
 class PartitionScan {
@@ -28,8 +31,9 @@ class PartitionScan {
 
   const std::string& metadata() const { return metadata_; }
   const std::string& rows() const { return rows_; }
-  // Moves rows() to the caller.
+  // These move rows() or metadata() to the caller.
   std::string TakeRows() { return std::exchange(rows_, {}); }
+  std::string TakeMetadata() { return std::exchange(metadata_, {}); }
   // Counts the rows of all chunks so far.
   uint64_t row_count() const { return row_count_; }
   bool is_finished() const { return is_finished_; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "topology/partition_rules.h"
 
@@ -53,6 +54,12 @@ bool ShardContext::CanRebuildStore(const Status& error) const {
 void ShardContext::Terminate(const Status& reason) const {
   if (CanRebuildStore(reason)) options.damaged_store_handler();
   environment.runtime->Terminate(reason);
+}
+
+uint32_t ShardContext::GetSegmentFormat() const {
+  const bool is_enabled = options.copy_service != nullptr &&
+                          transport->GetClusterVersion() >= cluster_version::kPeakLoad;
+  return is_enabled ? store->GetSegmentFormat() : 0;
 }
 
 void ShardContext::RecordStart(MonotonicTime start_time) {

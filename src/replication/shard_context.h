@@ -74,6 +74,9 @@ struct ShardContext {
   // copies.
   bool CanRebuildStore(const Status& error) const;
 
+  // Returns the format in which this shard sends and accepts stored segments, or 0 if it does not.
+  uint32_t GetSegmentFormat() const;
+
   // Follows the start of a primary that began at `start_time`, and sets `next_start_time`.
   void RecordStart(MonotonicTime start_time);
 
@@ -82,6 +85,7 @@ struct ShardContext {
   rpc::Endpoint local;
   BootId boot_id = 0;
   MonotonicTime boot_time;
+  const rpc::Transport* transport = nullptr;
   topology::ControlClient* control = nullptr;
   storage::RowStore* store = nullptr;
   storage::LogWriter* log_writer = nullptr;
@@ -125,6 +129,11 @@ struct CopyState {
   std::map<NodeId, MonotonicTime> grant_expiries;
   // A read of the rows has found a damaged block.
   bool is_corrupt = false;
+  // The last snapshot consisted of segments, which were damaged or did not fit on the disk. Rows
+  // take less space if the segments have many overwritten or deleted ones.
+  bool prefers_row_snapshot = false;
+  // The lease checks of the primary, one or two for each request. It decays within seconds.
+  uint64_t recent_request_count = 0;
 };
 
 inline rpc::Endpoint GetEndpoint(const topology::Copy& copy) {

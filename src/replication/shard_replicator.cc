@@ -70,6 +70,7 @@ ShardReplicator::ShardReplicator(const io::Environment& environment, rpc::Transp
                .options = options,
                .local = transport->GetLocalEndpoint(),
                .boot_id = transport->GetBootId(),
+               .transport = transport,
                .control = control,
                .store = store,
                .blocking_tasks = &blocking_tasks_,

@@ -64,6 +64,21 @@ class RowReader {
                                        ScanDirection direction, ReadMode mode) = 0;
 };
 
+// Reads the rows that one partition had at its creation, in the engine's stored form, for the
+// PartitionLoader of a store with the same RowStore::GetSegmentFormat(). Its calls are made one at
+// a time on any thread. It must not outlive its store.
+class SegmentExporter {
+ public:
+  virtual ~SegmentExporter() = default;
+
+  // Returns the next chunk, which has about a megabyte, or one large row, and may be empty. Blocks.
+  // A damaged block gives errors::kCorruption. No call may follow an error.
+  virtual StatusOr<std::string> ReadChunk() = 0;
+  virtual bool IsFinished() const = 0;
+  // Returns about how many bytes the remaining chunks have, once one has been read.
+  virtual uint64_t EstimateRemainingSize() const = 0;
+};
+
 // Builds a new copy of a partition beside the present one. Its calls block, and are made one at a
 // time on any thread. Destroying it before Finish() has succeeded discards the new copy.
 class PartitionLoader {
@@ -72,6 +87,11 @@ class PartitionLoader {
 
   // Adds a batch of puts of rows. Keys ascend within and across calls.
   virtual Status AddRows(std::string_view batch) = 0;
+  // Adds the next chunk of a SegmentExporter, and verifies each of its checksums. A damaged chunk
+  // gives errors::kCorruption. AddRows() may then add only RowStore::MakeSnapshotPrefix().
+  virtual Status AddSegments(std::string_view /*chunk*/) {
+    return MakeError(errors::kUnsupported, "this storage engine copies only rows");
+  }
 
   // Makes the rows, `metadata` and `position` durable. After a crash, the store has the old copy or
   // the new one, and the new one if this call has returned. RowStore::DropPartition(), Publish()
@@ -149,6 +169,13 @@ class RowStore : public RowReader {
   // Removes a partition, durably by the next checkpoint. A crash before that leaves it absent or
   // as it was.
   virtual Status DropPartition(PartitionId partition) = 0;
+
+  // Identifies the chunks that this store exports and loads, or returns 0 if it copies only rows.
+  virtual uint32_t GetSegmentFormat() const { return 0; }
+  // Returns null if GetSegmentFormat() is 0.
+  virtual std::unique_ptr<SegmentExporter> CreateSegmentExporter(PartitionId /*partition*/) {
+    return nullptr;
+  }
 
   virtual std::unique_ptr<PartitionLoader> CreateLoader(PartitionId partition) = 0;
   virtual void InstallPartition(PartitionId partition, Metadata metadata, LogPosition position) = 0;

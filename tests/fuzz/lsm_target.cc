@@ -46,8 +46,8 @@ void FuzzLsmFiles(std::string_view input) {
   std::string table;
   while (!reader.empty()) {
     const std::string_view payload = reader.ReadString();
-    const BlockTrailer trailer = storage::MakeBlockTrailer({kTableNumber, table.size()}, payload,
-                                                           reader.ReadFixed<uint32_t>());
+    const BlockTrailer trailer = storage::MakeBlockTrailer(
+        {kTableNumber, table.size()}, storage::HashBlock(payload, reader.ReadFixed<uint32_t>()));
     table.append(payload).append(reinterpret_cast<const char*>(&trailer), sizeof(trailer));
   }
   TL_CHECK(
@@ -71,7 +71,7 @@ std::vector<std::string> MakeLsmSeeds() {
   storage::LevelSet levels;
   levels.runs.back() = table_writer.FinishRun().value();
   const storage::TablePointer table = levels.runs.back().slices().front().table;
-  levels.staged_copies[1].AddSlice({table, storage::GetPartitionKeyRange(1)});
+  levels.staged_copies[1].emplace_back().AddSlice({table, storage::GetPartitionKeyRange(1)});
   TL_CHECK(storage::Manifest(&directory).StoreLevels(levels).ok());
 
   std::string bytes(table->file().GetSize(), '\0');

@@ -198,11 +198,12 @@ TEST_F(OperationsTest, ForceWaitsForALeafThatCrashedDuringItsRemoval) {
 TEST_F(OperationsTest, ForceWaitsForAPartlyRebuiltLeafThatCrashedDuringItsRemoval) {
   for (const bool is_disk_lost : {false, true}) {
     StartCluster();
-    // The rebuild of partition 0 then ends last.
+    // The rebuild of partition 0 or 2 then ends long after the first one.
     const auto write_rows = [](access::DataClient& client) -> Status {
-      for (int index = 0; index < 64; ++index) {
-        const test_support::Step step{test_support::Step::Kind::kPut, 0, std::to_string(index),
-                                      std::string(64 << 10, 'x')};
+      for (int index = 0; index < 128; ++index) {
+        const test_support::Step step{test_support::Step::Kind::kPut,
+                                      static_cast<PartitionId>(index % 2 * 2),
+                                      std::to_string(index), std::string(64 << 10, 'x')};
         TL_RETURN_IF_ERROR(test_support::RunScript(*client.CreateSession(), {step}).status());
       }
       return OkStatus();

@@ -1001,6 +1001,8 @@ TEST_F(RestartTest, FencedSoloLeafServesAfterTheLossOfTheMaster) {
   const bool is_serving = WaitForRead(/*aggregator_index=*/1);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
   cluster_->StartNode(cluster_->GetAggregator(0));
+  // The former master stands for election at its start.
+  cluster_->RunFor(100ms);
   ASSERT_EQ(cluster_->BecomeMaster(cluster_->GetAggregator(1)), OkStatus());
   ExpectServiceWithin(10s);
 }

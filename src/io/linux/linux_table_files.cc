@@ -7,8 +7,8 @@
 #include <atomic>
 #include <cerrno>
 #include <cstring>
+#include <memory>
 #include <utility>
-#include <vector>
 
 #include "base/errors.h"
 #include "io/linux/cached_read.h"
@@ -87,8 +87,9 @@ class LinuxImmutableFile final : public ImmutableFile {
     };
     const size_t padding_size = offset % kBlockSize;
     const size_t min_size = padding_size + buffer.size();
-    std::vector<Block> blocks((min_size + kBlockSize - 1) / kBlockSize);
-    const std::span bytes(reinterpret_cast<char*>(blocks.data()), blocks.size() * kBlockSize);
+    const size_t block_count = (min_size + kBlockSize - 1) / kBlockSize;
+    const auto blocks = std::make_unique_for_overwrite<Block[]>(block_count);
+    const std::span bytes(reinterpret_cast<char*>(blocks.get()), block_count * kBlockSize);
     TL_RETURN_IF_ERROR(ReadAtLeast(offset - padding_size, bytes, min_size, cache_use));
     std::memcpy(buffer.data(), bytes.data() + padding_size, buffer.size());
     return OkStatus();

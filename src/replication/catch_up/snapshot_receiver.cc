@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "replication/catch_up/copy_service.h"
 #include "replication/restart/copy_archive.h"
 #include "storage/write_batch.h"
 
@@ -25,7 +26,11 @@ SnapshotReceiver::SnapshotReceiver(ShardContext* context, CopyState* copy, Peer*
 bool SnapshotReceiver::HandlePartitionMessage(const PartitionMessage& section) {
   if (position_) return false;
   if (section.kind == PartitionMessage::Kind::kArchive) return true;
+  if (section.kind == PartitionMessage::Kind::kSnapshotTransfer)
+    return StartDownload(section.position.lsn);
   if (section.kind == PartitionMessage::Kind::kSnapshotRows) {
+    if (download_) return false;
+    has_rows_ = true;
     pending_rows_.emplace_back(section.payload);
   } else if (section.kind == PartitionMessage::Kind::kSnapshotMetadata) {
     encoded_metadata_.append(section.payload);
@@ -43,11 +48,49 @@ bool SnapshotReceiver::HandlePartitionMessage(const PartitionMessage& section) {
 
 void SnapshotReceiver::Cancel() {
   is_cancelled_ = true;
+  if (download_) download_->Cancel();
   if (!is_busy_) RunNextStep();
 }
 
+bool SnapshotReceiver::StartDownload(TransferId id) {
+  if (download_ || has_rows_ || context_->GetSegmentFormat() == 0) return false;
+  is_busy_ = true;
+  download_.emplace(context_->options.copy_service->downloader(), context_->environment.loop,
+                    peer_->endpoint().node_id, id, loader_.get(),
+                    [this](const Status& status) { HandleDownloadEnded(status); });
+  return true;
+}
+
+void SnapshotReceiver::HandleDownloadEnded(const Status& status) {
+  if (HasErrorCode(status, errors::kNetwork)) {
+    spdlog::warn("partition {}: the snapshot is incomplete, so the old copy stays: {}",
+                 copy_->log.id(), GetMessage(status));
+    Abandon();
+  } else if (HasErrorCode(status, errors::kCorruption)) {
+    spdlog::error("partition {}: the snapshot is damaged, so the old copy stays: {}",
+                  copy_->log.id(), GetMessage(status));
+    copy_->prefers_row_snapshot = true;
+    Abandon();
+  } else if (CheckLoaderStatus(status)) {
+    RunNextStep();
+  }
+}
+
+bool SnapshotReceiver::CheckLoaderStatus(const Status& status) {
+  if (!HasErrorCode(status, errors::kNoSpaceForCopy)) return context_->RequireSuccess(status);
+  spdlog::error("partition {}: the disk has no room for a new copy, so the old one stays: {}",
+                copy_->log.id(), GetMessage(status));
+  copy_->prefers_row_snapshot = download_.has_value();
+  Abandon();
+  return false;
+}
+
+void SnapshotReceiver::Abandon() {
+  std::exchange(completion_handler_, nullptr)(/*is_installed=*/false);
+}
+
 void SnapshotReceiver::RunNextStep() {
-  if (is_cancelled_) return std::exchange(completion_handler_, nullptr)(/*is_installed=*/false);
+  if (is_cancelled_) return Abandon();
   is_busy_ = !pending_rows_.empty() || position_;
   if (!pending_rows_.empty()) {
     RunLoaderStep(
@@ -62,7 +105,7 @@ void SnapshotReceiver::RunNextStep() {
       if (status.ok()) return FinishSnapshot();
       spdlog::error("partition {}: the diverged copy cannot be saved, so it stays: {}",
                     copy_->log.id(), GetMessage(status));
-      std::exchange(completion_handler_, nullptr)(/*is_installed=*/false);
+      Abandon();
     });
   } else if (position_) {
     FinishSnapshot();
@@ -74,16 +117,10 @@ void SnapshotReceiver::RunLoaderStep(absl::AnyInvocable<Status()> step, Task nex
     if (!rows.empty()) TL_RETURN_IF_ERROR(loader_->AddRows(rows));
     return step();
   };
-  context_->blocking_tasks->Run(std::move(task), [this, next_step = std::move(next_step)](
-                                                     const Status& status) mutable {
-    if (HasErrorCode(status, errors::kNoSpaceForCopy)) {
-      spdlog::error("partition {}: the disk has no room for a new copy, so the old one stays: {}",
-                    copy_->log.id(), GetMessage(status));
-      std::exchange(completion_handler_, nullptr)(/*is_installed=*/false);
-    } else if (context_->RequireSuccess(status)) {
-      next_step();
-    }
-  });
+  context_->blocking_tasks->Run(
+      std::move(task), [this, next_step = std::move(next_step)](const Status& status) mutable {
+        if (CheckLoaderStatus(status)) next_step();
+      });
 }
 
 void SnapshotReceiver::SendCredit() {
@@ -104,7 +141,7 @@ void SnapshotReceiver::ReplaceCopy() {
 void SnapshotReceiver::Install() {
   context_->store->InstallPartition(copy_->log.id(), std::move(metadata_), *position_);
   copy_->log.Reset(*position_);
-  copy_->is_corrupt = false;
+  copy_->is_corrupt = copy_->prefers_row_snapshot = false;
   std::exchange(completion_handler_, nullptr)(/*is_installed=*/true);
 }
 

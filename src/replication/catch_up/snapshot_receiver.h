@@ -6,13 +6,15 @@
 #include <optional>
 #include <string>
 
+#include "replication/catch_up/segment_downloader.h"
 #include "replication/shard_context.h"
 
 namespace twinleaf::replication {
 
 // Replaces a copy that is not in sync with the snapshot of one session. The copy stays unchanged
-// until the whole snapshot is durable. If the disk has no room for both, or a diverged copy cannot
-// be saved, the snapshot is abandoned; any other failure of the disk terminates the node.
+// until the whole snapshot is durable. If the disk has no room for both, the transfer of segments
+// fails, or a diverged copy cannot be saved, the snapshot is abandoned; any other failure of the
+// disk terminates the node.
 class SnapshotReceiver {
  public:
   using CompletionHandler = absl::AnyInvocable<void(bool is_installed)>;
@@ -31,7 +33,16 @@ class SnapshotReceiver {
   // May run the completion handler. An installation that has begun continues.
   void Cancel();
 
+  // Returns the bytes that have arrived through the copy thread.
+  uint64_t GetDownloadedSize() const { return download_ ? download_->GetReceivedSize() : 0; }
+
  private:
+  // Returns false if the snapshot cannot have a transfer.
+  bool StartDownload(TransferId id);
+  void HandleDownloadEnded(const Status& status);
+  // Returns whether the loader's `status` is OK. Otherwise this object may have been destroyed.
+  bool CheckLoaderStatus(const Status& status);
+  void Abandon();
   void RunNextStep();
   // Runs `step` of the loader on a worker, and then `next_step` if it has succeeded.
   void RunLoaderStep(absl::AnyInvocable<Status()> step, Task next_step);
@@ -49,6 +60,8 @@ class SnapshotReceiver {
   std::unique_ptr<storage::PartitionLoader> loader_;
   std::string prefix_rows_;  // The first step of the loader adds them.
   std::deque<std::string> pending_rows_;
+  bool has_rows_ = false;
+  std::optional<SegmentDownloader::Download> download_;
   std::string encoded_metadata_;
   storage::Metadata metadata_;
   std::optional<LogPosition> position_;  // Known once the end has arrived.

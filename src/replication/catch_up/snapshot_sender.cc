@@ -12,17 +12,26 @@ constexpr uint64_t kEstimatePeriod = 16;  // In chunks.
 }  // namespace
 
 SnapshotSender::SnapshotSender(ShardContext* context, const PartitionLog& log, Peer* peer,
-                               SessionId session, StatusCallback failure_handler)
+                               SessionId session, std::unique_ptr<SegmentUploader::Upload> upload,
+                               StatusCallback failure_handler)
     : context_(context),
       peer_(peer),
       partition_(log.id()),
       session_(session),
       position_(log.committed()),
-      failure_handler_(std::move(failure_handler)),
-      scan_(std::make_shared<PartitionScan>(*context->store, log.id())),
+      upload_(std::move(upload)),
       credit_count_(kInitialCreditCount),
       pacing_timer_(context->environment.loop) {
   ++context_->outgoing_snapshot_count;
+  if (upload_ != nullptr) {
+    upload_->Start(context->store->CreateSegmentExporter(partition_), std::move(failure_handler));
+    peer_->Send(
+        {PartitionMessage::Kind::kSnapshotTransfer, partition_, session_, {0, upload_->id()}});
+    metadata_ = EncodeMetadata(*context->store, partition_);
+  } else {
+    failure_handler_ = std::move(failure_handler);
+    scan_ = std::make_shared<PartitionScan>(*context->store, partition_);
+  }
   ScheduleRead();
 }
 
@@ -34,9 +43,17 @@ void SnapshotSender::HandleCredit() {
   ScheduleRead();
 }
 
+bool SnapshotSender::PollSegmentProgress() {
+  const uint64_t chunk_count = upload_ != nullptr ? upload_->GetStoredChunkCount() : 0;
+  return std::exchange(polled_chunk_count_, chunk_count) != chunk_count;
+}
+
 void SnapshotSender::ScheduleRead() {
-  if (is_reading_ || credit_count_ == 0 || scan_ == nullptr) return;
-  if (scan_->is_finished()) return SendMetadata();
+  if (is_reading_ || credit_count_ == 0) return;
+  if (scan_ != nullptr && scan_->is_finished())
+    metadata_ = std::exchange(scan_, nullptr)->TakeMetadata();
+  if (metadata_) return SendMetadata();
+  if (scan_ == nullptr) return;
   is_reading_ = true;
   const Duration delay = context_->snapshot_pacer.ReserveChunk(context_->GetTime());
   delay > Duration::zero() ? pacing_timer_.Start(delay, [this] { ReserveChunk(); })
@@ -82,7 +99,7 @@ void SnapshotSender::HandleRowsRead(const Status& status,
 
 // The metadata includes the rows of commits in progress, so it can exceed the size of a message.
 void SnapshotSender::SendMetadata() {
-  const std::string_view metadata = scan_->metadata();
+  const std::string_view metadata = *metadata_;
   for (; sent_metadata_size_ < metadata.size(); sent_metadata_size_ += kMetadataPartSize) {
     if (credit_count_ == 0) return;
     --credit_count_;
@@ -94,7 +111,7 @@ void SnapshotSender::SendMetadata() {
                  metadata.substr(sent_metadata_size_, kMetadataPartSize)});
   }
   peer_->Send({PartitionMessage::Kind::kSnapshotEnd, partition_, session_, position_});
-  scan_ = nullptr;
+  metadata_.reset();
 }
 
 }  // namespace twinleaf::replication

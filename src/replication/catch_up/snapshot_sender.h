@@ -3,21 +3,26 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "base/weak_pointer.h"
+#include "replication/catch_up/segment_uploader.h"
 #include "replication/partition_scan.h"
 #include "replication/shard_context.h"
 
 namespace twinleaf::replication {
 
-// Sends the committed state of a partition, as of its construction, within one session. A worker
-// reads the rows. The replica's credits and the leaf's SnapshotBudget limit how many are in flight.
-// Destruction cancels it.
+// Sends the committed state of a partition, as of its construction, within one session. The rows
+// go as stored segments through the copy thread, or else one by one on the session's link. A worker
+// reads those, and the replica's credits and the leaf's SnapshotBudget limit how many are in
+// flight. Destruction cancels it.
 class SnapshotSender {
  public:
-  // `failure_handler` runs if the rows cannot be read, and may destroy this object.
+  // `upload` is null, or has been admitted and then carries the segments. `failure_handler` runs if
+  // the rows cannot be read, and may destroy this object.
   SnapshotSender(ShardContext* context, const PartitionLog& log, Peer* peer, SessionId session,
-                 StatusCallback failure_handler);
+                 std::unique_ptr<SegmentUploader::Upload> upload, StatusCallback failure_handler);
   SnapshotSender(const SnapshotSender&) = delete;
   SnapshotSender& operator=(const SnapshotSender&) = delete;
   ~SnapshotSender();
@@ -27,8 +32,13 @@ class SnapshotSender {
   // Returns whether it waits for the chunks of other snapshots, and the replica owes no credit.
   bool IsWaitingForBudget() const { return next_chunk_ != nullptr && sent_chunks_.empty(); }
 
-  // An estimate of the bytes that have not been read yet.
-  uint64_t remaining_size() const { return remaining_size_; }
+  // Returns whether the replica has stored segments since the previous call.
+  bool PollSegmentProgress();
+
+  // Returns an estimate of the bytes that have not been read yet.
+  uint64_t GetRemainingSize() const {
+    return upload_ != nullptr ? upload_->GetRemainingSize() : remaining_size_;
+  }
 
  private:
   void ScheduleRead();
@@ -43,7 +53,10 @@ class SnapshotSender {
   const SessionId session_;
   const LogPosition position_;
   StatusCallback failure_handler_;
-  std::shared_ptr<PartitionScan> scan_;  // Null after the end has been sent.
+  const std::unique_ptr<SegmentUploader::Upload> upload_;
+  uint64_t polled_chunk_count_ = 0;
+  std::shared_ptr<PartitionScan> scan_;  // Null with `upload_`, and after the last row.
+  std::optional<std::string> metadata_;  // Set from then on, until the end has been sent.
   // Set until the budget admits the next read.
   std::shared_ptr<SnapshotBudget::Reservation> next_chunk_;
   std::deque<std::shared_ptr<SnapshotBudget::Reservation>> sent_chunks_;  // Without a credit.

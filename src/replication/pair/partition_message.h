@@ -38,11 +38,18 @@ struct PartitionMessage {
     kClose,           // Ends the session and its lease. Session 0 only asks for a probe.
     // Of no session, and from cluster_version::kSafetyFixes on. The sender's row store is stalled.
     kWriteStall,
+    // From the primary, in place of all kSnapshotRows, if the probe's reply has offered it. The
+    // rows
+    // come as stored segments in the transfer whose TransferId is `position.lsn`.
+    kSnapshotTransfer,
     kCount
   };
 
-  bool IsFromPrimary() const { return kind < Kind::kProbeReply; }
-  bool IsPartOfSnapshot() const { return kind >= Kind::kArchive && kind <= Kind::kSnapshotEnd; }
+  bool IsFromPrimary() const { return kind < Kind::kProbeReply || IsPartOfSnapshot(); }
+  bool IsPartOfSnapshot() const {
+    return (kind >= Kind::kArchive && kind <= Kind::kSnapshotEnd) ||
+           kind == Kind::kSnapshotTransfer;
+  }
 
   Kind kind = Kind::kProbe;
   PartitionId partition = 0;

@@ -14,6 +14,13 @@ bool LacksSpaceToCatchUp(const ShardContext& context, const topology::Copy& copy
   return !copy.in_sync() && context.store->IsDiskReserveLow();
 }
 
+// A new leaf activates the map's cluster version one sync after it has that map. Before then, it
+// could accept only the slow form of snapshots.
+bool AwaitsClusterVersion(const ShardContext& context, const topology::Copy& copy) {
+  return !copy.in_sync() && context.transport->GetClusterVersion() <
+                                context.control->GetMap()->state().cluster_version();
+}
+
 }  // namespace
 
 Replica::Replica(ShardContext* context, CopyState* copy)
@@ -54,7 +61,7 @@ void Replica::HandlePartitionMessage(const Peer& sender, const PartitionMessage&
   if (section.kind == PartitionMessage::Kind::kProbe) return HandleProbe(section);
   if (section.session != session_ || session_ == 0) return;
   if (section.kind == PartitionMessage::Kind::kProgress) {
-    total_size_ = section.position.lsn == 0 ? 0 : received_size_ + section.position.lsn;
+    total_size_ = section.position.lsn == 0 ? 0 : GetReceivedSize() + section.position.lsn;
     return;
   }
   received_size_ += section.payload.size();
@@ -72,7 +79,8 @@ bool Replica::CanOpenSession() {
   return snapshot_receiver_ == nullptr && !witness_replay_ &&
          partition.primary_epoch() == primary_epoch_ &&
          topology::FindCopy(partition, context_->local.node_id) != nullptr &&
-         context_->IsEpochCurrent(log_) && !IsNominated();
+         context_->IsEpochCurrent(log_) && !IsNominated() &&
+         !AwaitsClusterVersion(*context_, GetOwnCopy());
 }
 
 // If the map needs a candidate, that object writes the log.
@@ -141,6 +149,7 @@ void Replica::SendProbeReply(const wire::Probe& probe) {
     AddTail(probe, &reply);
   }
   reply.set_continuations(ReadContinuations(*context_->store, log_));
+  if (!copy_->prefers_row_snapshot) reply.set_segment_format(context_->GetSegmentFormat());
   reply.set_needs_snapshot(has_requested_snapshot_);
   reply.set_has_lost_records(context_->log_writer->HasLostRecordsOf(GetOwnCopy().boot_id()));
   peer_->Send(
@@ -169,16 +178,24 @@ bool Replica::HandleRecord(const PartitionMessage& section) {
 bool Replica::HandleSnapshotMessage(const PartitionMessage& section) {
   if (snapshot_receiver_ == nullptr) {
     matched_lsn_ = 0;
-    snapshot_receiver_ = std::make_unique<SnapshotReceiver>(context_, copy_, peer_.get(), section,
-                                                            [this](bool is_installed) {
-                                                              snapshot_receiver_ = nullptr;
-                                                              if (!is_installed) CloseSession();
-                                                              if (session_ != 0)
-                                                                SendProbeReply(wire::Probe());
-                                                              context_->schedule_advance();
-                                                            });
+    snapshot_receiver_ = std::make_unique<SnapshotReceiver>(
+        context_, copy_, peer_.get(), section,
+        [this](bool is_installed) { HandleSnapshotEnded(is_installed); });
   }
   return snapshot_receiver_->HandlePartitionMessage(section);
+}
+
+void Replica::HandleSnapshotEnded(bool is_installed) {
+  received_size_ = GetReceivedSize();
+  snapshot_receiver_ = nullptr;
+  if (!is_installed) CloseSession();
+  if (session_ != 0) SendProbeReply(wire::Probe());
+  context_->schedule_advance();
+}
+
+uint64_t Replica::GetReceivedSize() const {
+  return received_size_ +
+         (snapshot_receiver_ != nullptr ? snapshot_receiver_->GetDownloadedSize() : 0);
 }
 
 void Replica::AdvanceCommit() {
@@ -227,8 +244,8 @@ void Replica::FillStatus(topology::CopyStatus* status) const {
     status->set_state(topology::CopyStatus::REPLICATING);
   } else {
     status->set_state(topology::CopyStatus::CATCHING_UP);
-    status->set_copied_bytes(received_size_);
-    if (total_size_ != 0) status->set_total_bytes(std::max(total_size_, received_size_));
+    status->set_copied_bytes(GetReceivedSize());
+    if (total_size_ != 0) status->set_total_bytes(std::max(total_size_, status->copied_bytes()));
   }
 }
 

@@ -55,6 +55,8 @@ class Replica {
   void AddTail(const wire::Probe& probe, wire::ProbeReply* reply) const;
   bool HandleRecord(const PartitionMessage& section);
   bool HandleSnapshotMessage(const PartitionMessage& section);
+  void HandleSnapshotEnded(bool is_installed);
+  uint64_t GetReceivedSize() const;
   void CloseSession();
 
   ShardContext* context_;
@@ -73,7 +75,7 @@ class Replica {
   Lsn awaited_lsn_ = 0;  // The records after it are lazy.
   bool has_requested_snapshot_ = false;
   bool has_reported_ingestion_ = false;
-  uint64_t received_size_ = 0;
+  uint64_t received_size_ = 0;  // Without the segments of `snapshot_receiver_`.
   uint64_t total_size_ = 0;  // What the catch-up is expected to take, or zero if that is unknown.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   // Shortens the backlog that a primary with damaged rows must send. No session is open meanwhile.

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "replication/catch_up/copy_service.h"
 #include "replication/restart/divergence.h"
 #include "replication/restart/epoch_continuation.h"
 #include "replication/timing.h"
@@ -73,6 +74,7 @@ void ReplicaStream::CloseSession() {
   has_sent_snapshot_ = false;
   partition_size_.reset();
   read_offset_.reset();
+  queued_upload_ = nullptr;
   if (std::exchange(snapshot_sender_, nullptr) != nullptr) context_->schedule_advance();
 }
 
@@ -109,6 +111,7 @@ std::optional<wire::ProbeReply> ReplicaStream::HandlePartitionMessage(
       if (wire::ProbeReply reply;
           ParsePayload(section.payload, &reply) && !reply.epoch_ends().empty()) {
         state_ = State::kComparing;
+        queued_upload_ = nullptr;
         snapshot_sender_ = nullptr;
         stalled_tick_count_ = 0;
         return reply;
@@ -129,6 +132,7 @@ bool ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
       ClassifyDivergence(context_->GetPartition(log_.id()), log_, node_id(),
                          DecodePosition(reply.committed()), epoch_ends, fork_lsn);
   if (divergence == Divergence::kUnexplained) return false;
+  accepted_segment_format_ = reply.segment_format();
   needs_archive_ = divergence == Divergence::kAccepted;
   acknowledged_lsn_ = 0;
   burst_size_ = 0;
@@ -239,23 +243,39 @@ void ReplicaStream::RequireSnapshot() {
   context_->schedule_advance();
 }
 
+// Damage can be confined to a filter, which a scan of the rows does not read.
+bool ReplicaStream::CanSendSegments() const {
+  return accepted_segment_format_ != 0 &&
+         accepted_segment_format_ == context_->GetSegmentFormat() && !copy_->is_corrupt;
+}
+
 void ReplicaStream::StartSnapshot() {
   // A snapshot replaces the log. So a required one must leave the in-sync set first, and a
   // restarted primary needs it until the epoch of that drop has a committed record.
   if (is_required_ || context_->GetTime() < next_snapshot_time_ ||
       context_->outgoing_snapshot_count >= kMaxOutgoingSnapshotCount ||
       log_.committed().epoch < context_->GetPartition(log_.id()).epoch()) {
+    if (queued_upload_ != nullptr && queued_upload_->is_admitted()) queued_upload_ = nullptr;
     return;
   }
-  spdlog::info("partition {}: sending a snapshot at LSN {} to node {:016x}", log_.id(),
-               log_.committed().lsn, node_id());
+  if (!CanSendSegments()) {
+    queued_upload_ = nullptr;
+  } else if (queued_upload_ == nullptr) {
+    queued_upload_ = std::make_unique<SegmentUploader::Upload>(
+        context_->options.copy_service->uploader(), context_->environment, node_id(),
+        /*priority=*/copy_->recent_request_count, [this] { StartSnapshot(); });
+  }
+  if (queued_upload_ != nullptr && !queued_upload_->is_admitted()) return;
+  spdlog::info("partition {}: sending a snapshot at LSN {} to node {:016x}, as {}", log_.id(),
+               log_.committed().lsn, node_id(), queued_upload_ != nullptr ? "segments" : "rows");
   state_ = State::kSendingSnapshot;
   has_sent_snapshot_ = true;
   next_lsn_ = log_.committed().lsn + 1;
   stalled_tick_count_ = 0;
   if (needs_archive_) peer_->Send({PartitionMessage::Kind::kArchive, log_.id(), session_});
   snapshot_sender_ = std::make_unique<SnapshotSender>(
-      context_, log_, peer_.get(), session_, [this](const Status& status) {
+      context_, log_, peer_.get(), session_, std::move(queued_upload_),
+      [this](const Status& status) {
         spdlog::error("partition {}: cannot read a snapshot: {}", log_.id(), GetMessage(status));
         copy_->is_corrupt |= HasErrorCode(status, errors::kCorruption);
         DelayNextSnapshot();
@@ -280,6 +300,8 @@ void ReplicaStream::HandleTick() {
   const bool is_snapshot_queued =
       state_ == State::kAwaitingSnapshot ||
       (snapshot_sender_ != nullptr && snapshot_sender_->IsWaitingForBudget());
+  if (snapshot_sender_ != nullptr && snapshot_sender_->PollSegmentProgress())
+    stalled_tick_count_ = 0;
   const bool owes_answer =
       IsStreaming() ? HasUnacknowledgedRecords() || peer_->IsUnresponsive() : !is_snapshot_queued;
   stalled_tick_count_ =
@@ -298,7 +320,7 @@ void ReplicaStream::HandleTick() {
 }
 
 uint64_t ReplicaStream::EstimateRemainingSize() const {
-  if (snapshot_sender_ != nullptr) return snapshot_sender_->remaining_size();
+  if (snapshot_sender_ != nullptr) return snapshot_sender_->GetRemainingSize();
   if (!IsStreaming() || stored_record_count_ == 0) return 0;
   return (log_.last().lsn + 1 - next_lsn_) * (stored_record_size_ / stored_record_count_);
 }

@@ -101,6 +101,7 @@ class ReplicaStream {
   void LocateStoredRecords();
   bool IsSnapshotFaster();
   void RequireSnapshot();
+  bool CanSendSegments() const;
   void StartSnapshot();
   void DelayNextSnapshot();
   uint64_t EstimateRemainingSize() const;
@@ -136,6 +137,8 @@ class ReplicaStream {
   // In the row store. Estimated once per session, because that can read an index block.
   std::optional<uint64_t> partition_size_;
   std::optional<storage::LogOffset> read_offset_;
+  uint32_t accepted_segment_format_ = 0;
+  std::unique_ptr<SegmentUploader::Upload> queued_upload_;  // Only in kAwaitingSnapshot.
   std::unique_ptr<SnapshotSender> snapshot_sender_;
 };
 

@@ -44,10 +44,10 @@ Status LevelEditor::AddFlushedRun(std::span<const KeyRange> deleted_ranges, cons
   return OkStatus();
 }
 
-Status LevelEditor::StageCopy(PartitionId partition, const TableRun& run) {
+Status LevelEditor::StageCopy(PartitionId partition, const PartitionCopy& copy) {
   const std::lock_guard lock(mutex_);
   LevelSet levels = *levels_;
-  levels.staged_copies[partition] = run;
+  levels.staged_copies[partition] = copy;
   return CommitLevels(std::move(levels));
 }
 

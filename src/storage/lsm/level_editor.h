@@ -32,8 +32,9 @@ class LevelEditor {
   // until then, so it goes ahead of the waiting changes. Only one thread may call it.
   Status AddFlushedRun(std::span<const KeyRange> deleted_ranges, const TableRun& run);
 
-  // Records `run` as the next copy of `partition`, in which it lies. See LevelSet::staged_copies.
-  Status StageCopy(PartitionId partition, const TableRun& run);
+  // Records `copy` as the next copy of `partition`, in which it lies. See LevelSet::staged_copies.
+  // More than one run needs cluster_version::kPeakLoad.
+  Status StageCopy(PartitionId partition, const PartitionCopy& copy);
   Status PublishCopy(PartitionId partition);
 
   // Adds the entries of `run` as the newest of their keys, each table as low as possible. Does

@@ -14,6 +14,10 @@ namespace twinleaf::storage {
 
 inline constexpr size_t kLastLevel = 6;
 
+// The runs of a new copy of one partition, the oldest first: those for the levels from the last to
+// the first, and then those for level 0. Any of them may be empty, and the newest ones absent.
+using PartitionCopy = std::vector<TableRun>;
+
 // The tables of a store. Level 0 has any number of runs, which may overlap. Each other level is one
 // run, which may be empty.
 struct LevelSet {
@@ -41,15 +45,19 @@ struct LevelSet {
   // Replaces the entries of `partition` by its staged copy, which must exist.
   void PublishCopy(PartitionId partition) {
     RemoveRange(GetPartitionKeyRange(partition));
-    for (const TableSlice& slice : staged_copies.at(partition).slices())
-      runs.back().AddSlice(slice);
-    staged_copies.erase(partition);
+    const PartitionCopy copy = std::move(staged_copies.extract(partition).mapped());
+    // The copy shares the runs of level 0 with other partitions, so their number does not add up.
+    if (copy.size() > runs.size()) runs.insert(runs.begin(), copy.size() - runs.size(), TableRun());
+    for (size_t index = 0; index < copy.size(); ++index) {
+      for (const TableSlice& slice : copy[index].slices()) runs.rbegin()[index].AddSlice(slice);
+    }
+    RemoveEmptyLevel0Runs();
   }
 
   // An entry hides those of its key in all later runs.
   std::vector<TableRun> runs{kLastLevel};
   // New copies of partitions that are durable, and that no read sees yet. A start publishes them.
-  std::map<PartitionId, TableRun> staged_copies;
+  std::map<PartitionId, PartitionCopy> staged_copies;
 };
 
 }  // namespace twinleaf::storage

@@ -11,6 +11,7 @@
 #include "storage/lsm/lsm_tree.h"
 #include "storage/lsm/non_blocking_reader.h"
 #include "storage/lsm/table_loader.h"
+#include "storage/lsm/tree_exporter.h"
 #include "storage/lsm/tree_salvage.h"
 #include "storage/lsm/uncached_tree_snapshot.h"
 #include "storage/row_cache/row_cache.h"
@@ -105,6 +106,12 @@ class LsmRowStore final : public CheckpointingRowStore {
   uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const override {
     return tree_->EstimateSize(
         {EncodeStoreKey(partition, first_key), EncodeStoreRangeEnd(partition, "")});
+  }
+
+  uint32_t GetSegmentFormat() const override { return kLsmFormatVersion; }
+
+  std::unique_ptr<SegmentExporter> CreateSegmentExporter(PartitionId partition) override {
+    return CreateTreeExporter(tree_->CreateSnapshot(), partition);
   }
 
   std::unique_ptr<PartitionLoader> CreateLoader(PartitionId partition) override {

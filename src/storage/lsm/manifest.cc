@@ -18,6 +18,25 @@ void WriteRun(const TableRun& run, ByteWriter& writer, std::set<TablePointer>* t
   }
 }
 
+// The runs above the last level follow all copies, and only if there are any. So a manifest without
+// them has the format of release 0.4.1.
+void WriteStagedCopies(const std::map<PartitionId, PartitionCopy>& copies, ByteWriter& writer,
+                       std::set<TablePointer>* tables) {
+  writer.WriteVarint(copies.size());
+  bool has_upper_runs = false;
+  for (const auto& [partition, copy] : copies) {
+    writer.WriteFixed(partition);
+    WriteRun(copy.empty() ? TableRun() : copy.front(), writer, tables);
+    has_upper_runs |= copy.size() > 1;
+  }
+  if (!has_upper_runs) return;
+  for (const auto& [partition, copy] : copies) {
+    const auto upper_runs = std::span(copy).subspan(copy.empty() ? 0 : 1);
+    writer.WriteVarint(upper_runs.size());
+    for (const TableRun& run : upper_runs) WriteRun(run, writer, tables);
+  }
+}
+
 // Decodes one manifest, and opens each of its tables once.
 class ManifestDecoder {
  public:
@@ -34,7 +53,13 @@ class ManifestDecoder {
       const auto partition = reader_.ReadFixed<PartitionId>();
       const auto [copy, is_new] = levels.staged_copies.try_emplace(partition);
       if (!is_new || partition + 1 == 0) return MakeMalformedError();
-      TL_RETURN_IF_ERROR(DecodeRun(GetPartitionKeyRange(partition), &copy->second));
+      TL_RETURN_IF_ERROR(DecodeRun(GetPartitionKeyRange(partition), &copy->second.emplace_back()));
+    }
+    if (!reader_.empty()) {
+      for (auto& [partition, copy] : levels.staged_copies) {
+        for (size_t count = reader_.ReadCount(); count > 0; --count)
+          TL_RETURN_IF_ERROR(DecodeRun(GetPartitionKeyRange(partition), &copy.emplace_back()));
+      }
     }
     if (!reader_.ok() || !reader_.empty()) return MakeMalformedError();
     return levels;
@@ -121,11 +146,7 @@ Status Manifest::StoreLevels(const LevelSet& levels) {
   std::set<TablePointer> tables;
   writer.WriteVarint(levels.runs.size());
   for (const TableRun& run : levels.runs) WriteRun(run, writer, &tables);
-  writer.WriteVarint(levels.staged_copies.size());
-  for (const auto& [partition, run] : levels.staged_copies) {
-    writer.WriteFixed(partition);
-    WriteRun(run, writer, &tables);
-  }
+  WriteStagedCopies(levels.staged_copies, writer, &tables);
   for (const TablePointer& table : tables) table->set_is_obsolete(false);
   listed_tables_.insert(tables.begin(), tables.end());
   // Creating the temporary file syncs the directory, and so the names of the new tables.

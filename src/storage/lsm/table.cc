@@ -305,7 +305,8 @@ StatusOr<std::unique_ptr<char[]>> Table::LoadIndex(const Segment& segment, ReadM
   const uint64_t offset = segment.offset + segment.data_size;
   TL_ASSIGN_OR_RETURN(auto bytes, LoadBlock(offset, segment.index_size, mode, cache_use));
   const BlockIndex index({bytes.get(), segment.index_size - sizeof(BlockTrailer)});
-  if (!index.IsValid(segment.data_size, segment.first_key, segment.last_key)) {
+  if (!index.HasValidOffsets(segment.data_size) ||
+      !index.HasValidPrefix(segment.first_key, segment.last_key)) {
     return MakeDamageError(offset);
   }
   return bytes;

@@ -92,6 +92,7 @@ class Table : public std::enable_shared_from_this<Table> {
 
   void set_is_obsolete(bool is_obsolete) const { is_obsolete_ = is_obsolete; }
   uint64_t number() const { return number_; }
+  const std::string& path() const { return path_; }
   uint64_t instance_id() const { return instance_id_; }
   const io::ImmutableFile& file() const { return *file_; }
   std::span<const Segment> segments() const { return segments_; }

@@ -20,11 +20,14 @@ BlockTrailer ReadTrailer(std::string_view block) {
 
 }  // namespace
 
-BlockTrailer MakeBlockTrailer(BlockAddress address, std::string_view payload,
-                              uint32_t uncompressed_size) {
-  const uint64_t fields[] = {XXH3_64bits(payload.data(), payload.size()), address.table_number,
-                             address.offset, uncompressed_size};
-  return {uncompressed_size, static_cast<uint32_t>(XXH3_64bits(fields, sizeof(fields)))};
+HashedBlock HashBlock(std::string_view payload, uint32_t uncompressed_size) {
+  return {payload, uncompressed_size, XXH3_64bits(payload.data(), payload.size())};
+}
+
+BlockTrailer MakeBlockTrailer(BlockAddress address, const HashedBlock& block) {
+  const uint64_t fields[] = {block.payload_hash, address.table_number, address.offset,
+                             block.uncompressed_size};
+  return {block.uncompressed_size, static_cast<uint32_t>(XXH3_64bits(fields, sizeof(fields)))};
 }
 
 std::optional<std::string_view> CompressBlock(std::string_view contents, ByteBuffer& buffer) {
@@ -39,19 +42,29 @@ size_t GetBlockContentSize(std::string_view block) {
   return std::max<size_t>(block.size(), ReadTrailer(block).uncompressed_size);
 }
 
-std::optional<std::string_view> DecodeBlock(BlockAddress address, std::string_view block,
-                                            ByteBuffer& buffer) {
+std::optional<HashedBlock> VerifyBlock(BlockAddress address, std::string_view block) {
   if (block.size() < sizeof(BlockTrailer)) return std::nullopt;
   const auto [size, checksum] = ReadTrailer(block);
-  block.remove_suffix(sizeof(BlockTrailer));
-  if (MakeBlockTrailer(address, block, size).checksum != checksum) return std::nullopt;
-  if (size == 0) return block;
-  if (size > kMaxCompressionRatio * block.size()) return std::nullopt;
+  const HashedBlock hashed = HashBlock(block.substr(0, block.size() - sizeof(BlockTrailer)), size);
+  if (MakeBlockTrailer(address, hashed).checksum != checksum) return std::nullopt;
+  return hashed;
+}
+
+std::optional<std::string_view> DecompressBlock(const HashedBlock& block, ByteBuffer& buffer) {
+  const auto [payload, size, hash] = block;
+  if (size == 0) return payload;
+  if (size > kMaxCompressionRatio * payload.size()) return std::nullopt;
   char* const output = buffer.Reserve(size);
-  if (LZ4_decompress_safe(block.data(), output, block.size(), size) != static_cast<int>(size)) {
+  if (LZ4_decompress_safe(payload.data(), output, payload.size(), size) != static_cast<int>(size)) {
     return std::nullopt;
   }
   return std::string_view(output, size);
+}
+
+std::optional<std::string_view> DecodeBlock(BlockAddress address, std::string_view block,
+                                            ByteBuffer& buffer) {
+  const std::optional<HashedBlock> hashed = VerifyBlock(address, block);
+  return hashed ? DecompressBlock(*hashed, buffer) : std::nullopt;
 }
 
 std::string BlockIndex::Encode(const std::vector<Block>& blocks, size_t prefix_size) {
@@ -68,17 +81,10 @@ std::string BlockIndex::Encode(const std::vector<Block>& blocks, size_t prefix_s
   return bytes + separators;
 }
 
-bool BlockIndex::IsValid(uint32_t data_size, std::string_view first_key,
-                         std::string_view last_key) const {
+bool BlockIndex::HasValidOffsets(uint32_t data_size) const {
   constexpr size_t kPairSize = 2 * sizeof(uint32_t);
   if (bytes_.size() < kPairSize || block_count() == 0 ||
       block_count() >= bytes_.size() / kPairSize) {
-    return false;
-  }
-  const size_t prefix_size = LoadWord(1);
-  // The bounds of a single key can be shorter than that key.
-  if (block_count() > 1 &&
-      (prefix_size > first_key.size() || !last_key.starts_with(first_key.substr(0, prefix_size)))) {
     return false;
   }
   size_t separator_end = 0;
@@ -91,6 +97,13 @@ bool BlockIndex::IsValid(uint32_t data_size, std::string_view first_key,
   }
   return GetBlockOffset(block_count()) == data_size &&
          (block_count() + 1) * kPairSize + separator_end == bytes_.size();
+}
+
+bool BlockIndex::HasValidPrefix(std::string_view first_key, std::string_view last_key) const {
+  const size_t prefix_size = LoadWord(1);
+  // The bounds of a single key can be shorter than that key.
+  return block_count() == 1 || (prefix_size <= first_key.size() &&
+                                last_key.starts_with(first_key.substr(0, prefix_size)));
 }
 
 size_t BlockIndex::Search(std::string_view key, bool is_inclusive) const {

@@ -54,15 +54,27 @@ struct BlockTrailer {
 // The last block: the offset of the list of segments, and the format version.
 inline constexpr size_t kFooterSize = sizeof(uint64_t) + sizeof(uint32_t) + sizeof(BlockTrailer);
 
-BlockTrailer MakeBlockTrailer(BlockAddress address, std::string_view payload,
-                              uint32_t uncompressed_size);
+// A block without its address. Its checksum at any address follows from these fields alone, so a
+// copied block keeps the hash that was verified.
+struct HashedBlock {
+  std::string_view payload;
+  uint32_t uncompressed_size = 0;
+  uint64_t payload_hash = 0;
+};
+
+HashedBlock HashBlock(std::string_view payload, uint32_t uncompressed_size = 0);
+BlockTrailer MakeBlockTrailer(BlockAddress address, const HashedBlock& block);
 
 // Returns the LZ4 form of `contents` in `buffer`, or nothing if it saves too little.
 std::optional<std::string_view> CompressBlock(std::string_view contents, ByteBuffer& buffer);
 
 // `block` is a payload and its trailer. Returns the size of its contents, without any check.
 size_t GetBlockContentSize(std::string_view block);
-// Returns the contents, which lie in `block` or in `buffer`, or nothing if `block` is damaged.
+// Returns nothing if `block` is damaged, or belongs to another address.
+std::optional<HashedBlock> VerifyBlock(BlockAddress address, std::string_view block);
+// Returns the contents, which lie in `block` or in `buffer`, or nothing if they are malformed.
+std::optional<std::string_view> DecompressBlock(const HashedBlock& block, ByteBuffer& buffer);
+// Does both of these.
 std::optional<std::string_view> DecodeBlock(BlockAddress address, std::string_view block,
                                             ByteBuffer& buffer);
 
@@ -116,8 +128,10 @@ class BlockIndex {
   // Borrows the result of Encode().
   explicit BlockIndex(std::string_view bytes) : bytes_(bytes) {}
 
-  // Returns whether the other methods are safe for a segment with `data_size` bytes of blocks.
-  bool IsValid(uint32_t data_size, std::string_view first_key, std::string_view last_key) const;
+  // Returns whether the other methods are safe for a segment with `data_size` bytes of blocks. The
+  // searches also need HasValidPrefix() for the bounds of its keys.
+  bool HasValidOffsets(uint32_t data_size) const;
+  bool HasValidPrefix(std::string_view first_key, std::string_view last_key) const;
 
   size_t block_count() const { return LoadWord(0); }
   // Returns the offset within the segment. `index` may be block_count().

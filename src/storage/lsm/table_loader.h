@@ -8,9 +8,10 @@
 
 namespace twinleaf::storage {
 
-// Returns a loader that writes tables, stages them in the manifest, and then moves them to the last
-// level in one atomic step. Called by the tree's writer, which must seal the layer after each
-// deletion of `partition` while the loader exists. `tree` must outlive the loader.
+// Returns a loader that writes tables, stages them in the manifest, and then moves them to their
+// levels in one atomic step. Rows go to the last level. Called by the tree's writer, which must
+// seal the layer after each deletion of `partition` while the loader exists. `tree` must outlive
+// the loader.
 std::unique_ptr<PartitionLoader> CreateTableLoader(LsmTree* tree, PartitionId partition);
 
 }  // namespace twinleaf::storage

@@ -68,6 +68,13 @@ Status TableRunWriter::AddEntry(const StoredEntry& entry) {
   return writer_->GetSize() < table_size_ ? OkStatus() : FinishTable();
 }
 
+Status TableRunWriter::AddSegments(std::span<const VerifiedSegment> segments,
+                                   const Table::Statistics& statistics) {
+  if (!writer_) writer_.emplace(directory_, options_);
+  TL_RETURN_IF_ERROR(writer_->AddSegments(segments, statistics));
+  return writer_->GetSize() < table_size_ ? OkStatus() : FinishTable();
+}
+
 Status TableRunWriter::FinishTable() {
   if (!writer_) return OkStatus();
   TL_ASSIGN_OR_RETURN(const TablePointer table, writer_->Finish());

@@ -68,6 +68,9 @@ class TableRunWriter {
       : directory_(directory), options_(options), table_size_(table_size) {}
 
   Status AddEntry(const StoredEntry& entry);
+  // See TableWriter.
+  Status AddSegments(std::span<const VerifiedSegment> segments,
+                     const Table::Statistics& statistics);
   // Makes the next entry start another table, which may lie anywhere outside the earlier ones.
   Status FinishTable();
   // Returns all tables.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "storage/lsm/bloom_filter.h"
 #include "storage/store_key.h"
@@ -81,6 +82,25 @@ Status TableWriter::AddEntry(const StoredEntry& entry) {
   return entry.sequence == 0 && block_.size() > kMaxSegmentSize ? FinishSegment() : OkStatus();
 }
 
+Status TableWriter::AddSegments(std::span<const VerifiedSegment> segments,
+                                const Table::Statistics& statistics) {
+  if (!block_.empty()) TL_RETURN_IF_ERROR(FinishSegment());
+  for (const VerifiedSegment& segment : segments) {
+    if (segment.first_key <= last_key_) {
+      return MakeError(errors::kCorruption, "the segments for {} are not in key order", path_);
+    }
+    for (const HashedBlock& block : segment.blocks) TL_RETURN_IF_ERROR(AppendBlock(block).status());
+    last_key_ = segment.last_key;
+    ListSegment(segment.sizes, segment.first_key);
+  }
+  last_sequence_ = 0;
+  statistics_.entry_count += statistics.entry_count;
+  statistics_.deletion_count += statistics.deletion_count;
+  statistics_.max_deletion_excess =
+      std::max(statistics_.max_deletion_excess, statistics.max_deletion_excess);
+  return OkStatus();
+}
+
 // Damage then concerns one partition, and the size of a dropped index is known without I/O.
 bool TableWriter::StartsSegment(const StoredEntry& entry, size_t shared_size) const {
   const size_t prefix_size = std::min(segment_prefix_size_, shared_size);
@@ -92,7 +112,7 @@ bool TableWriter::StartsSegment(const StoredEntry& entry, size_t shared_size) co
 Status TableWriter::FinishBlock() {
   const std::optional<std::string_view> compressed = CompressBlock(block_, compressed_bytes_);
   TL_RETURN_IF_ERROR(
-      AppendBlock(compressed.value_or(block_), compressed ? block_.size() : 0).status());
+      AppendBlock(HashBlock(compressed.value_or(block_), compressed ? block_.size() : 0)).status());
   segment_blocks_.back().end_offset = GetSize() - segment_offset_;
   block_.clear();
   if (block_.capacity() > kWriteSize) {
@@ -104,21 +124,29 @@ Status TableWriter::FinishBlock() {
 
 Status TableWriter::FinishSegment() {
   TL_RETURN_IF_ERROR(FinishBlock());
-  ByteWriter writer(&encoded_segments_);
-  writer.WriteVarint(GetSize() - segment_offset_);
-  for (const std::string& payload :
-       {BlockIndex::Encode(segment_blocks_, segment_prefix_size_),
-        BuildBloomFilter(segment_hashes_, options_.filter_bits_per_key)}) {
-    TL_ASSIGN_OR_RETURN(const size_t size, AppendBlock(payload));
-    writer.WriteVarint(size);
-  }
-  writer.WriteString(segment_first_key_);
-  writer.WriteString(last_key_);
-  ++segment_count_;
-  segment_offset_ = GetSize();
+  SegmentSizes sizes{segment_blocks_.back().end_offset};
+  const std::string index = BlockIndex::Encode(segment_blocks_, segment_prefix_size_);
+  TL_ASSIGN_OR_RETURN(sizes.index_size, AppendBlock(HashBlock(index)));
+  const std::string filter = BuildBloomFilter(segment_hashes_, options_.filter_bits_per_key);
+  TL_ASSIGN_OR_RETURN(sizes.filter_size, AppendBlock(HashBlock(filter)));
+  ListSegment(sizes, segment_first_key_);
   segment_blocks_.clear();
   segment_hashes_.clear();
   return OkStatus();
+}
+
+void TableWriter::ListSegment(const SegmentSizes& sizes, std::string_view first_key) {
+  TL_CHECK(segment_offset_ + sizes.GetTotalSize() == GetSize(),
+           "the segment at offset {} of {} has {} bytes, but ends at {}", segment_offset_, path_,
+           sizes.GetTotalSize(), GetSize());
+  ByteWriter writer(&encoded_segments_);
+  for (const uint32_t size : {sizes.data_size, sizes.index_size, sizes.filter_size}) {
+    writer.WriteVarint(size);
+  }
+  writer.WriteString(first_key);
+  writer.WriteString(last_key_);
+  ++segment_count_;
+  segment_offset_ = GetSize();
 }
 
 StatusOr<TablePointer> TableWriter::Finish() {
@@ -130,12 +158,12 @@ StatusOr<TablePointer> TableWriter::Finish() {
     writer.WriteVarint(count);
   }
   // With long keys the directory is large, and OpenTable() reads it again.
-  TL_RETURN_IF_ERROR(AppendBlock(encoded_segments_.insert(0, payload)).status());
+  TL_RETURN_IF_ERROR(AppendBlock(HashBlock(encoded_segments_.insert(0, payload))).status());
   std::string().swap(encoded_segments_);
   payload.clear();
   writer.WriteFixed<uint64_t>(segment_offset_);
   writer.WriteFixed<uint32_t>(kLsmFormatVersion);
-  TL_RETURN_IF_ERROR(AppendBlock(payload).status());
+  TL_RETURN_IF_ERROR(AppendBlock(HashBlock(payload)).status());
   TL_RETURN_IF_ERROR(WriteBytes(output_));
   TL_RETURN_IF_ERROR(file_->Sync());
   TL_ASSIGN_OR_RETURN(TablePointer table, directory_.OpenTable(number_));
@@ -144,8 +172,9 @@ StatusOr<TablePointer> TableWriter::Finish() {
   return table;
 }
 
-StatusOr<size_t> TableWriter::AppendBlock(std::string_view payload, size_t uncompressed_size) {
-  const BlockTrailer trailer = MakeBlockTrailer({number_, GetSize()}, payload, uncompressed_size);
+StatusOr<uint32_t> TableWriter::AppendBlock(const HashedBlock& block) {
+  const std::string_view payload = block.payload;
+  const BlockTrailer trailer = MakeBlockTrailer({number_, GetSize()}, block);
   for (std::string_view bytes :
        {payload, std::string_view(reinterpret_cast<const char*>(&trailer), sizeof(trailer))}) {
     while (output_.size() + bytes.size() > kWriteSize) {

@@ -2,10 +2,12 @@
 #define TWINLEAF_STORAGE_LSM_TABLE_WRITER_H_
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "storage/lsm/stored_segment.h"
 #include "storage/lsm/table_directory.h"
 
 namespace twinleaf::storage {
@@ -29,6 +31,10 @@ class TableWriter {
 
   // Entries ascend by key, and then descend by sequence. Any other order gives errors::kCorruption.
   Status AddEntry(const StoredEntry& entry);
+  // Copies the blocks of `segments`, whose entries have sequence 0 and are counted by `statistics`.
+  // Their keys must ascend from the last one so far.
+  Status AddSegments(std::span<const VerifiedSegment> segments,
+                     const Table::Statistics& statistics);
 
   // Syncs the file, but not its directory. There must be an entry. The table is obsolete until a
   // manifest lists it.
@@ -42,8 +48,10 @@ class TableWriter {
   bool StartsSegment(const StoredEntry& entry, size_t shared_size) const;
   Status FinishBlock();
   Status FinishSegment();
+  // Adds the segment that has just been appended to the directory.
+  void ListSegment(const SegmentSizes& sizes, std::string_view first_key);
   // Returns the stored size.
-  StatusOr<size_t> AppendBlock(std::string_view payload, size_t uncompressed_size = 0);
+  StatusOr<uint32_t> AppendBlock(const HashedBlock& block);
   Status WriteBytes(std::string_view bytes);
 
   TableDirectory& directory_;

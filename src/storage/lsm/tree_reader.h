@@ -38,6 +38,9 @@ class TreeReader final : public RowSource {
   // Returns at least the partitions that have entries in tables, without I/O.
   std::set<PartitionId> ListStoredPartitions() const;
 
+  const std::shared_ptr<const TreeVersion>& version() const { return version_; }
+  Sequence sequence() const { return sequence_; }
+
  private:
   std::unique_ptr<Cursor> CreateCursor(const KeyRange& range, ScanDirection direction,
                                        ReadMode mode, bool is_speculative) const override;

@@ -113,6 +113,35 @@ class MemoryReader final : public storage::RowReader {
   int cache_miss_percent_;
 };
 
+// Its chunks are batches of rows. They start small, so that most copies have several.
+class MemoryExporter final : public storage::SegmentExporter {
+ public:
+  MemoryExporter(storage::RowReader& snapshot, PartitionId partition)
+      : rows_(snapshot.Scan(partition, {}, ScanDirection::kForward, ReadMode::kBlocking)) {}
+
+  StatusOr<std::string> ReadChunk() override {
+    std::string batch;
+    while (batch.size() < chunk_size_ && !is_finished_) {
+      is_finished_ = !rows_->Next();
+      if (!is_finished_)
+        AppendMutation(Mutation{.key = rows_->key(), .value = rows_->value()}, &batch);
+    }
+    TL_RETURN_IF_ERROR(rows_->status());
+    chunk_size_ = std::min(chunk_size_ + chunk_size_ / 2, kMaxChunkSize);
+    return batch;
+  }
+
+  bool IsFinished() const override { return is_finished_; }
+  uint64_t EstimateRemainingSize() const override { return 0; }
+
+ private:
+  static constexpr size_t kMaxChunkSize = size_t{1} << 20;
+
+  const std::unique_ptr<Cursor> rows_;
+  size_t chunk_size_ = 256;
+  bool is_finished_ = false;
+};
+
 class MemoryRowStore final : public CheckpointingRowStore {
  public:
   MemoryRowStore(std::string path, const io::Environment& environment, int cache_miss_percent)
@@ -173,6 +202,16 @@ class MemoryRowStore final : public CheckpointingRowStore {
   uint64_t GetStoredSize() const override { return 0; }
   bool IsWriteBacklogged() const override { return false; }
 
+  uint32_t GetSegmentFormat() const override { return kFormatVersion; }
+
+  std::unique_ptr<storage::SegmentExporter> CreateSegmentExporter(PartitionId partition) override {
+    const std::shared_ptr<RowReader> snapshot = CreateSnapshot();
+    std::unique_ptr<storage::SegmentExporter> exporter;
+    simulated_io::RunUncounted(
+        [&] { exporter = std::make_unique<MemoryExporter>(*snapshot, partition); });
+    return exporter;
+  }
+
   std::unique_ptr<storage::PartitionLoader> CreateLoader(PartitionId partition) override {
     return std::make_unique<Loader>(this, partition);
   }
@@ -216,6 +255,8 @@ class MemoryRowStore final : public CheckpointingRowStore {
                               [this](const Mutation& row) { rows_.emplace(row.key, row.value); });
       return OkStatus();
     }
+
+    Status AddSegments(std::string_view chunk) override { return AddRows(chunk); }
 
     Status Finish(const storage::Metadata& metadata, LogPosition position) override {
       rows_.emplace(kStateKey, EncodeState(metadata, position));

@@ -29,6 +29,7 @@ ClusterOptions DrawOptions(uint64_t seed) {
   options.replication.max_retained_log_size = (128 << 10) << random() % 7;
   options.replication.max_segment_size = (32 << 10) << random() % 3;
   options.replication.max_cached_size = (4 << 10) << random() % 10;
+  if (random() % 3 == 0) options.row_copying_leaf_ids = {1 + random() % kLeafCount};
   return options;
 }
 

@@ -60,9 +60,17 @@ TestLeaf::TestLeaf(TestCluster* cluster, NodeId id, topology::ClusterMapPointer 
 Status TestLeaf::Open() {
   TL_RETURN_IF_ERROR(OpenWitness(cluster_));
   TL_ASSIGN_OR_RETURN(store, simulated_storage::OpenMemoryRowStore("/data/rows", environment));
+  Options options = cluster_->options.replication;
+  if (!cluster_->options.row_copying_leaf_ids.contains(control.GetNodeId())) {
+    const io::Environment copy_environment =
+        process.CreateLoop("copy", io::Runtime::Priority::kNormal);
+    copy_transport = messenger.AddShard(kCopyShard, copy_environment);
+    options.snapshot_budget = std::make_shared<SnapshotBudget>(options.leaf_memory_size);
+    options.copy_service =
+        &copy_service.emplace(copy_environment, copy_transport, options.snapshot_budget);
+  }
   TL_ASSIGN_OR_RETURN(log, OpenReplicatedLog(environment, transport, &control, store.get(),
-                                             std::string(TestCluster::kLogDirectory),
-                                             cluster_->options.replication));
+                                             std::string(TestCluster::kLogDirectory), options));
   log->SetObserver(this);
   RunWorkload();
   return OkStatus();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/cluster_version.h"
+#include "replication/catch_up/copy_service.h"
 #include "replication/options.h"
 #include "replication/pair/acknowledgement_tracker.h"
 #include "replication/replicated_log.h"
@@ -53,6 +54,8 @@ class TestLeaf final : public TestNode, private PrimaryObserver {
   topology::CopyStatus GetCopyStatus(PartitionId partition);
 
   std::unique_ptr<storage::RowStore> store;
+  rpc::Transport* copy_transport = nullptr;
+  std::optional<CopyService> copy_service;
   std::unique_ptr<ReplicatedLog> log;
   int acknowledgement_count = 0;
   int read_count = 0;
@@ -97,6 +100,8 @@ struct ClusterOptions {
                       .max_probe_tail_size = 200};
   uint64_t witness_log_limit = kDefaultWitnessLogLimit;
   ClusterVersion active_version = cluster_version::kSupported.max;
+  // These leaves send and accept only rows, like those with RocksDB.
+  std::set<NodeId> row_copying_leaf_ids;
 };
 
 // Leaves with the production log and protocol, an aggregator and a fake master.

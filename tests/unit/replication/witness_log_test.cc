@@ -633,6 +633,8 @@ TEST_F(WitnessLogTest, ForceContinuesFromTheRecordsBeforeTheGap) {
   const Lsn witnessed_lsn = cluster_->GetLeaf(kSoloLeaf)->log->GetCommittedPosition(0).lsn;
   ASSERT_FALSE(GetPartition().has_witness_log_gap());
   ASSERT_TRUE(cluster_->WaitUntil([&] { return GetPartition().has_witness_log_gap(); }));
+  // At the report of the gap, the witness beyond the quorum can still have all records.
+  cluster_->RunFor(200ms);
   LoseLeaf(kSoloLeaf);
   // The solo leaf is not known to be down, so the stale copy replays nothing by itself.
   cluster_->master.detects_failures = false;

@@ -531,7 +531,7 @@ class LsmTreeModelTest : public LsmTreeTest {
     if (!CheckSuccess(run.status())) return;
     durable_candidates.push_back(expected);
     LevelEditor& editor = tree->editor();
-    if (!CheckSuccess(is_copy ? editor.StageCopy(partition, *run)
+    if (!CheckSuccess(is_copy ? editor.StageCopy(partition, {*run})
                               : editor.IngestRun(*run, false).status()))
       return;
     // A staged copy is durable, also if a crash precedes its publication.
