@@ -64,6 +64,7 @@ struct ChecksumService::Job {
   std::unique_ptr<ArchiveFile> archive;
   uint64_t max_archive_size = 0;
   Status archive_status;
+  Duration step_duration{};
 };
 
 void ChecksumService::StartChecksum(const topology::ChecksumRequest& request, Lsn lsn) {
@@ -81,7 +82,8 @@ void ChecksumService::StartChecksum(const topology::ChecksumRequest& request, Ls
         fmt::format("partition-{}-check-lsn-{}", request.partition_id(), lsn));
     job->max_archive_size = GetRemainingArchiveSpace();
   }
-  ContinueChecksum(job);
+  jobs_.push_back(job);
+  RunNextStep();
 }
 
 // A full disk would stop both leaves at once. So all files of a shard together take at most half of
@@ -109,31 +111,47 @@ void ChecksumService::RecordArchiveResult(const Job& job, const Status& status,
   }
 }
 
-void ChecksumService::ContinueChecksum(const std::shared_ptr<Job>& job) {
+void ChecksumService::HandleTick(uint64_t request_count) {
+  constexpr uint64_t kBusyRequestsPerTick = 50;
+  pacer_.HandleTick(!jobs_.empty(), request_count >= kBusyRequestsPerTick);
+}
+
+void ChecksumService::RunNextStep() {
+  if (jobs_.empty() || is_step_running_ || pause_timer_.is_pending()) return;
+  is_step_running_ = true;
+  const std::shared_ptr<Job> job = jobs_.front();
   context_->blocking_tasks->Run(
-      [job] {
+      [job, clock = context_->environment.clock] {
+        const MonotonicTime start_time = clock->GetMonotonicTime();
         Status status = job->ReadChunk();
         if (!status.ok() && job->archive != nullptr) job->archive->Discard();
+        job->step_duration = clock->GetMonotonicTime() - start_time;
         return status;
       },
       [this, job](const Status& status) {
-        if (HasErrorCode(status, errors::kCorruption)) {
-          report_corruption_(job->request.partition_id());
-        }
-        if (status.ok() && !job->scan.is_finished()) return ContinueChecksum(job);
-        topology::ChecksumReport report;
-        if (job->request.archives_copy()) {
-          RecordArchiveResult(*job, status.ok() ? job->archive_status : status, report);
-        }
-        if (!status.ok()) {
-          report.set_error(std::string(GetMessage(status)));
-          report.set_is_read_error(!HasErrorCode(status, errors::kRetryable));
-        }
-        report.set_lsn(job->lsn);
-        report.set_row_count(job->scan.row_count());
-        report.set_checksum(job->checksum);
-        SendReport(job->request, std::move(report));
+        is_step_running_ = false;
+        jobs_.pop_front();
+        status.ok() && !job->scan.is_finished() ? jobs_.push_back(job) : FinishJob(*job, status);
+        const Duration pause = pacer_.FinishStep(job->step_duration);
+        if (pause == Duration::zero()) return RunNextStep();
+        pause_timer_.Start(pause, [this] { RunNextStep(); });
       });
+}
+
+void ChecksumService::FinishJob(const Job& job, const Status& status) {
+  if (HasErrorCode(status, errors::kCorruption)) report_corruption_(job.request.partition_id());
+  topology::ChecksumReport report;
+  if (job.request.archives_copy()) {
+    RecordArchiveResult(job, status.ok() ? job.archive_status : status, report);
+  }
+  if (!status.ok()) {
+    report.set_error(std::string(GetMessage(status)));
+    report.set_is_read_error(!HasErrorCode(status, errors::kRetryable));
+  }
+  report.set_lsn(job.lsn);
+  report.set_row_count(job.scan.row_count());
+  report.set_checksum(job.checksum);
+  SendReport(job.request, std::move(report));
 }
 
 void ChecksumService::RefuseRequest(const topology::ChecksumRequest& request,

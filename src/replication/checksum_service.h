@@ -1,11 +1,13 @@
 #ifndef TWINLEAF_REPLICATION_CHECKSUM_SERVICE_H_
 #define TWINLEAF_REPLICATION_CHECKSUM_SERVICE_H_
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
 #include <string_view>
 
+#include "replication/checksum_pacer.h"
 #include "replication/shard_context.h"
 #include "topology/copy_check.pb.h"
 
@@ -19,19 +21,25 @@ class ChecksumService {
                   absl::AnyInvocable<void(PartitionId)> report_corruption)
       : context_(context),
         transport_(transport),
-        report_corruption_(std::move(report_corruption)) {}
+        report_corruption_(std::move(report_corruption)),
+        pause_timer_(context->environment.loop) {}
 
   // Reports the checksum of the partition's present state, which is that after `lsn`. Workers
-  // compute it from a snapshot. If `request` says so, they also save that state to a file, once for
-  // each partition and boot.
+  // compute it from a snapshot, one paced step of one partition at a time. If `request` says so,
+  // they also save that state to a file, once for each partition and boot.
   void StartChecksum(const topology::ChecksumRequest& request, Lsn lsn);
 
   void RefuseRequest(const topology::ChecksumRequest& request, std::string_view reason);
 
+  void RecordLogSync(Duration duration) { pacer_.RecordLogSync(duration); }
+  // `request_count` is about the number of requests that the shard serves in a tick.
+  void HandleTick(uint64_t request_count);
+
  private:
   struct Job;
 
-  void ContinueChecksum(const std::shared_ptr<Job>& job);
+  void RunNextStep();
+  void FinishJob(const Job& job, const Status& status);
   uint64_t GetRemainingArchiveSpace() const;
   void RecordArchiveResult(const Job& job, const Status& status, topology::ChecksumReport& report);
   void SendReport(const topology::ChecksumRequest& request, topology::ChecksumReport report);
@@ -39,6 +47,10 @@ class ChecksumService {
   ShardContext* context_;
   rpc::Transport* transport_;
   absl::AnyInvocable<void(PartitionId)> report_corruption_;
+  std::deque<std::shared_ptr<Job>> jobs_;  // They take turns. The first one has the next step.
+  bool is_step_running_ = false;
+  ChecksumPacer pacer_;
+  io::Timer pause_timer_;
   std::map<PartitionId, std::string> archive_results_;
   uint64_t archived_size_ = 0;
 };

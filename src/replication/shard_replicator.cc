@@ -319,7 +319,9 @@ void ShardReplicator::HandleWitnessEvent(PartitionId id, WitnessClient::Event ev
 
 void ShardReplicator::HandleLogSynced() {
   ++progress_.sync_count;
-  progress_.sync_duration += context_.GetTime() - sync_start_time_;
+  const Duration sync_duration = context_.GetTime() - sync_start_time_;
+  progress_.sync_duration += sync_duration;
+  checksums_.RecordLogSync(sync_duration);
   for (auto& [id, copy] : copies_) {
     if (!copy.state.log.UpdateDurableLsn(log_writer_->durable_frame())) continue;
     if (copy.primary) copy.primary->HandleLogSynced();
@@ -354,9 +356,13 @@ void ShardReplicator::HandleTick() {
   context_.catch_up_monitor.HandleTick();
   peers_.HandleTick();
   witnesses_.HandleTick();
+  uint64_t recent_request_count = 0;
   for (auto& [id, copy] : copies_) {
-    if (copy.primary) copy.primary->HandleTick();
+    if (!copy.primary) continue;
+    copy.primary->HandleTick();
+    recent_request_count += copy.state.recent_request_count;
   }
+  checksums_.HandleTick(recent_request_count / kRequestDecayTickCount);
   last_request_.clear();
   Advance();
   ForgetRepairedLoss();

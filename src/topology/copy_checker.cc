@@ -11,8 +11,9 @@
 namespace twinleaf::topology {
 namespace {
 
-// Ends the wait for a request that was lost between two leaves.
-constexpr Duration kRequestTimeout = std::chrono::minutes(10);
+// Ends the wait for a request that was lost between two leaves. A busy leaf paces its reads, and
+// can take a quarter of this time for a partition of 5 GB.
+constexpr Duration kRequestTimeout = std::chrono::hours(1);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 constexpr Duration kRetryTimeout = std::chrono::seconds(30);
 
