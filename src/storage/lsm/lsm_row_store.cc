@@ -189,7 +189,7 @@ class LsmRowStore final : public CheckpointingRowStore {
           // PartitionLoader::Publish() waits for the flush of the old copy's deletion.
           if (mutation.key == kStateKey && uninstalled_partitions_.contains(partition)) {
             tree_->SealLayer();
-          } else {
+          } else if (tree_->NeedsFlushOfDeletions() || IsDiskReserveLow()) {
             ScheduleFlush(kRangeDeletionFlushDelay);
           }
         }

@@ -16,6 +16,9 @@ constexpr double kMaxSealedMemtableCount = kReservedMemtableCount - 2;
 constexpr double kMaxLevel0RunCount = 36;
 // A replica and a recovery cannot refuse writes. With this many layers they wait for a flush.
 constexpr uint64_t kMaxSealedLayerCount = 64;
+// See NeedsFlushOfDeletions().
+constexpr uint64_t kMinFlushedDeletionSize = 64 << 10;
+constexpr size_t kMaxUnflushedRangeDeletionCount = 4096;
 
 uint64_t SumTableSizes(const LevelSet& levels) {
   std::set<const Table*> tables;
@@ -23,6 +26,17 @@ uint64_t SumTableSizes(const LevelSet& levels) {
   for (const TableRun& run : levels.runs) {
     for (const TableSlice& slice : run.slices()) {
       if (tables.insert(slice.table.get()).second) size += slice.table->GetSize();
+    }
+  }
+  return size;
+}
+
+// Returns the size of the segments that overlap `range`.
+uint64_t SumOverlappingSizes(const LevelSet& levels, const KeyRange& range) {
+  uint64_t size = 0;
+  for (const TableRun& run : levels.runs) {
+    for (const TableSlice& slice : run.FindSlices(range)) {
+      size += slice.table->EstimateSize(KeyBounds(range).Intersect(slice.range));
     }
   }
   return size;
@@ -93,7 +107,27 @@ void LsmTree::DeleteRow(std::string_view key) {
 
 void LsmTree::DeleteRange(KeyRange range) {
   has_writes_ = true;
+  ++range_deletion_count_;
+  if (!NeedsFlushOfDeletions()) deleted_size_ += EstimateDeletedSize(range);
   layer_->DeleteRange(std::move(range), ++sequence_);
+}
+
+bool LsmTree::NeedsFlushOfDeletions() const {
+  return deleted_size_ >= kMinFlushedDeletionSize ||
+         range_deletion_count_ >= kMaxUnflushedRangeDeletionCount;
+}
+
+uint64_t LsmTree::EstimateDeletedSize(const KeyRange& range) {
+  const std::shared_ptr<const TreeVersion> version = GetVersion();
+  // The entries of a sealed layer will reach a table, and only a scan could tell their size.
+  for (const auto& layer : std::span(version->layers).subspan(1)) {
+    const auto source = layer->CreateSource({.bounds = range, .mode = ReadMode::kCacheOnly});
+    const StatusOr<EntrySource::Batch> entries =
+        source ? source->ReadBatch() : EntrySource::Batch();
+    if (!entries.ok() || !entries->empty()) return kMinFlushedDeletionSize;
+  }
+  // A segment with the keys of several indexes has only one block.
+  return SumOverlappingSizes(*version->levels, range);
 }
 
 Status LsmTree::FinishWrites() {
@@ -105,6 +139,7 @@ Status LsmTree::FinishWrites() {
 
 LsmTree::LayerNumber LsmTree::SealLayer() {
   if (!std::exchange(has_writes_, false)) return sealed_layer_count_;
+  range_deletion_count_ = deleted_size_ = 0;
   const size_t size = std::min(layer_->memtable().GetSize(), memtable_size_);
   sealed_size_ += size;
   auto sealed_layer =
@@ -154,13 +189,7 @@ uint64_t LsmTree::EstimateSize(const KeyRange& range) const {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<const LevelSet> levels = version_->levels;
   lock.unlock();
-  uint64_t size = 0;
-  for (const TableRun& run : levels->runs) {
-    for (const TableSlice& slice : run.FindSlices(range)) {
-      size += slice.table->EstimateSize(KeyBounds(range).Intersect(slice.range));
-    }
-  }
-  return size;
+  return SumOverlappingSizes(*levels, range);
 }
 
 std::shared_ptr<const TreeVersion> LsmTree::GetVersion() {

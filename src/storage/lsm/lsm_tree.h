@@ -64,6 +64,10 @@ class LsmTree {
   LayerNumber sealed_layer_count() const { return sealed_layer_count_; }  // Thread-safe.
   // Returns whether the unsealed layer has a range deletion in `range`.
   bool HasUnsealedDeletion(const KeyRange& range) const;
+  // Returns whether the range deletions of the unsealed layer free enough disk space, or take
+  // enough memory, to justify its flush. Each flush adds a run to level 0, and so causes
+  // compactions.
+  bool NeedsFlushOfDeletions() const;
   // Runs `callback` on another thread, once the sealed layers are durable.
   void RunAfterFlush(StatusCallback callback);
   // Thread-safe. Blocks until the layers up to `number` are durable.
@@ -93,6 +97,8 @@ class LsmTree {
 
  private:
   std::shared_ptr<const TreeVersion> GetVersion();
+  // Returns about how many bytes of tables a deletion of `range` frees. It needs no I/O.
+  uint64_t EstimateDeletedSize(const KeyRange& range);
   // Returns the work that flushes or compactions have left, as a share of the limit.
   double GetBacklog() const;
   double GetFlushBacklog() const;
@@ -110,6 +116,9 @@ class LsmTree {
   // The writer's state.
   std::shared_ptr<WriteLayer> layer_;
   bool has_writes_ = false;
+  // The range deletions of `layer_`, and about the stored bytes that they cover.
+  size_t range_deletion_count_ = 0;
+  uint64_t deleted_size_ = 0;
   Sequence sequence_ = 1;
   std::atomic<LayerNumber> sealed_layer_count_ = 0;
   // It spares reads the mutex, and keeps no file while the writer is idle.

@@ -477,6 +477,32 @@ class LsmRowStoreTest : public RowStoreFixture {
   StorageEngine GetEngine() const override { return StorageEngine::kLsm; }
 };
 
+TEST_F(LsmRowStoreTest, RangeDeletionsThatFreeNoFileCauseNoFlushUntilThereAreThousands) {
+  Apply(1, MakeLargeRows("kept", 100));
+  Checkpoint();
+  const auto create_and_drop_table = [&](int number) {
+    const KeyRange range = MakePrefixRange(fmt::format("temporary{:05}", number));
+    std::string batch = MakePut(range.begin, "row");
+    AppendMutation({Mutation::Kind::kDeleteRange, range.begin, range.end}, &batch);
+    Apply(1, batch);
+  };
+  for (int number = 0; number < 100; ++number) create_and_drop_table(number);
+  EXPECT_FALSE(loop.has_timers());
+  for (int number = 100; number < 5000; ++number) create_and_drop_table(number);
+  EXPECT_TRUE(loop.has_timers());
+}
+
+TEST_F(LsmRowStoreTest, RangeDeletionDuringTheFlushOfItsRowsFreesTheirFile) {
+  Apply(1, MakeLargeRows("dropped", 100));
+  bool is_flushed = false;
+  store->Checkpoint([&](const Status&) { is_flushed = true; });
+  std::string deletion;
+  AppendMutation({Mutation::Kind::kDeleteRange, "d", "e"}, &deletion);
+  Apply(1, deletion);
+  ASSERT_TRUE(loop.RunUntil([&] { return is_flushed; }));
+  EXPECT_TRUE(WaitForFileSize(100'000));
+}
+
 TEST_F(LsmRowStoreTest, DamagedTableCostsOnlyItsPartitionWithoutRoomForACopy) {
   LoadPartition(2, MakeLargeRows("kept", 1000), {1, 5}, {{kMetadataKey, "x"}});
   const std::vector<std::filesystem::path> intact_paths = ListTableFiles();
