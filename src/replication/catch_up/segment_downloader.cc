@@ -9,7 +9,6 @@
 
 #include "base/check.h"
 #include "base/errors.h"
-#include "base/node_memory.h"
 
 namespace twinleaf::replication {
 namespace {
@@ -24,11 +23,6 @@ constexpr int kSilentLinkTickCount = 2;
 }  // namespace
 
 struct SegmentDownloader::Transfer {
-  struct Chunk {
-    std::string bytes;
-    MemoryReservation memory;
-  };
-
   uint64_t CountWindowChunks() const { return requested_count - stored_count; }
   bool NeedsMoreChunks() const { return status.ok() && !has_last_chunk; }
 
@@ -47,7 +41,7 @@ struct SegmentDownloader::Transfer {
   bool is_request_due = false;  // The source does not know one of these counts.
   bool has_last_chunk = false;
   bool is_storing = false;
-  std::deque<Chunk> chunks;  // Without the one that a worker is storing.
+  std::deque<std::string> chunks;  // Without the one that a worker is storing.
   int silent_tick_count = 0;
   Status status;
 };
@@ -93,9 +87,8 @@ void SegmentDownloader::HandleReply(NodeId source_id, const TransferMessage& rep
     FailTransfer(transfer, MakeError(errors::kNetwork, "the source has sent chunk {}, expected {}",
                                      reply.chunk_count, transfer.received_count));
   } else {
-    Transfer::Chunk& chunk = transfer.chunks.emplace_back();
-    chunk.memory.ForceResize(reply.payload.size());
-    chunk.bytes = reply.payload;
+    memory_.AddChunk(reply.payload.size());
+    transfer.chunks.emplace_back(reply.payload);
     transfer.received_size += reply.payload.size();
     ++transfer.received_count;
     transfer.has_last_chunk = reply.kind == TransferMessage::Kind::kLastChunk;
@@ -115,7 +108,8 @@ void SegmentDownloader::HandleLinkFailure(NodeId source_id) {
 
 void SegmentDownloader::FailTransfer(Transfer& transfer, const Status& status) {
   transfer.status.Update(status);
-  transfer.chunks.clear();
+  for (const std::string& chunk : std::exchange(transfer.chunks, {}))
+    memory_.RemoveChunk(chunk.size());
   if (std::exchange(transfer.silent_tick_count, 0) >= kSilentLinkTickCount) {
     transport_->CloseLink({transfer.source_id, kCopyShard});
   }
@@ -136,18 +130,21 @@ void SegmentDownloader::Advance() {
     });
     return true;
   });
-  if (!transfers_.empty() && !tick_timer_.is_pending()) {
+  if (transfers_.empty()) return memory_.ReleaseSurplus();
+  if (!tick_timer_.is_pending()) {
     tick_timer_.Start(kDownloadTickPeriod, [this] { HandleTick(); });
   }
 }
 
 void SegmentDownloader::StoreChunk(const std::shared_ptr<Transfer>& transfer) {
   transfer->is_storing = true;
+  const size_t size = transfer->chunks.front().size();
   blocking_tasks_.Run(
       [loader = transfer->loader, chunk = std::move(transfer->chunks.front())] {
-        return loader->AddSegments(chunk.bytes);
+        return loader->AddSegments(chunk);
       },
-      [this, transfer](const Status& status) {
+      [this, transfer, size](const Status& status) {
+        memory_.RemoveChunk(size);
         transfer->is_storing = false;
         ++transfer->stored_count;
         transfer->is_request_due = true;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "io/blocking_tasks.h"
+#include "replication/catch_up/chunk_memory.h"
 #include "replication/catch_up/transfer_protocol.h"
 #include "storage/row_store.h"
 
@@ -56,7 +57,8 @@ class SegmentDownloader {
   rpc::Transport* const transport_;
   io::BlockingTasks blocking_tasks_;
   std::list<std::shared_ptr<Transfer>> transfers_;  // The least recently requested first.
-  io::Timer tick_timer_;                            // Runs only while there are transfers.
+  ChunkMemory memory_;
+  io::Timer tick_timer_;  // Runs only while there are transfers.
 };
 
 }  // namespace twinleaf::replication

@@ -25,16 +25,19 @@ SnapshotBudget::Reservation::~Reservation() {
   const std::lock_guard lock(budget_->mutex_);
   budget_->waiters_.remove(this);
   if (is_reading_) --budget_->read_count_;
-  budget_->unacknowledged_size_ -= memory_.size();
+  budget_->unacknowledged_memory_.RemoveChunk(chunk_size_);
   budget_->AdmitReads();
+  if (budget_->read_count_ == 0 && budget_->unacknowledged_memory_.size() == 0) {
+    budget_->unacknowledged_memory_.ReleaseSurplus();
+  }
 }
 
 void SnapshotBudget::Reservation::FinishRead(size_t chunk_size) {
   const std::lock_guard lock(budget_->mutex_);
   is_reading_ = false;
   --budget_->read_count_;
-  memory_.ForceResize(chunk_size);
-  budget_->unacknowledged_size_ += chunk_size;
+  chunk_size_ = chunk_size;
+  budget_->unacknowledged_memory_.AddChunk(chunk_size);
   budget_->AdmitReads();
 }
 
@@ -44,7 +47,7 @@ SnapshotBudget::SnapshotBudget(size_t memory_limit)
 
 void SnapshotBudget::AdmitReads() {
   for (; !waiters_.empty() && read_count_ < max_read_count_ &&
-         unacknowledged_size_ <= max_unacknowledged_size_;
+         unacknowledged_memory_.size() <= max_unacknowledged_size_;
        waiters_.pop_front()) {
     Reservation& waiter = *waiters_.front();
     waiter.is_reading_ = true;

@@ -6,9 +6,9 @@
 #include <memory>
 #include <mutex>
 
-#include "base/node_memory.h"
 #include "base/task.h"
 #include "io/event_loop.h"
+#include "replication/catch_up/chunk_memory.h"
 
 namespace twinleaf::replication {
 
@@ -36,7 +36,7 @@ class SnapshotBudget {
     io::EventLoop* const loop_;
     Task start_read_;
     bool is_reading_ = false;
-    MemoryReservation memory_;
+    size_t chunk_size_ = 0;
   };
 
   // `memory_limit` is that of the leaf.
@@ -51,7 +51,7 @@ class SnapshotBudget {
   std::mutex mutex_;
   std::list<Reservation*> waiters_;
   size_t read_count_ = 0;
-  size_t unacknowledged_size_ = 0;
+  ChunkMemory unacknowledged_memory_;
 };
 
 }  // namespace twinleaf::replication
