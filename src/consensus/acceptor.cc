@@ -38,7 +38,10 @@ void Acceptor::HandleVoteRequest(NodeId candidate_id, const VoteRequest& request
     const std::string_view payload = accepted().payload();
     *reply.mutable_payload() =
         EncodePayload(payload, HashPayload(payload) == request.payload_hash() ? payload : "");
+    ++unwritten_promise_count_;
     writer_.Write([this, candidate_id, message = std::move(message)] {
+      --unwritten_promise_count_;
+      if (leader_id_ == candidate_id) RecordLeaderContact(candidate_id);
       SendMessage(*transport_, candidate_id, message);
     });
     return;
@@ -92,9 +95,11 @@ std::shared_ptr<const AcceptorState> Acceptor::DecodeState(ReplicateRequest& req
   return state;
 }
 
+// A candidate that waits for this voter's disk is not late, and its successor would wait as long.
 bool Acceptor::IsFollowingOtherLeader(NodeId candidate_id) const {
   return leader_id_ != 0 && leader_id_ != candidate_id &&
-         environment_.clock->GetMonotonicTime() - leader_contact_time_ < kLeaderTimeout;
+         (unwritten_promise_count_ > 0 ||
+          environment_.clock->GetMonotonicTime() - leader_contact_time_ < kLeaderTimeout);
 }
 
 void Acceptor::RecordLeaderContact(NodeId leader_id) {

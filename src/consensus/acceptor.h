@@ -48,6 +48,7 @@ class Acceptor {
   uint64_t durable_term_ = 0;
   uint64_t durable_index_ = 0;
   bool is_verified_ = false;
+  int unwritten_promise_count_ = 0;
   NodeId leader_id_ = 0;
   MonotonicTime leader_contact_time_;
 };

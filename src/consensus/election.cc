@@ -85,7 +85,7 @@ void Election::AskVoters(const Value& value) {
   request.set_phase(phase_);
   request.set_term(term_);
   if (phase_ == VoteRequest::PROMISE) request.set_payload_hash(HashPayload(known_payload_));
-  request.set_is_handover(mode_ != ElectionMode::kAutomatic);
+  request.set_is_handover(mode_ == ElectionMode::kHandover || mode_ == ElectionMode::kForced);
   for (const NodeId voter_id : known_voter_ids_) {
     // A voter that has not promised would refuse the confirmation and end the election.
     if (phase_ == VoteRequest::CONFIRM && !promise_boot_ids_.contains(voter_id)) continue;
@@ -98,7 +98,7 @@ void Election::HandleTick() {
   const bool waits_for_disk = phase_ == VoteRequest::PROMISE && mode_ != ElectionMode::kForced;
   if (++phase_tick_count_ > (waits_for_disk ? kPromiseTickCount : kPreVoteTickCount)) {
     HandlePhaseTimeout();
-  } else if (phase_ == VoteRequest::PRE_VOTE) {
+  } else if (phase_ == VoteRequest::PRE_VOTE && mode_ != ElectionMode::kFallback) {
     // A voter that has refused may have lost its leader since.
     std::erase_if(asked_voter_ids_, [&](NodeId voter_id) { return !votes_.contains(voter_id); });
     AskVoters(committed_);

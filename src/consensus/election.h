@@ -19,6 +19,9 @@ namespace twinleaf::consensus {
 enum class ElectionMode {
   // Fails while a quorum still hears from another leader.
   kAutomatic,
+  // Like kAutomatic, but asks each voter only once for its pre-vote. For the many candidates that
+  // stand only if the preferred ones do not win.
+  kFallback,
   // Deposes the current leader.
   kHandover,
   // Like kHandover, but without a quorum the candidate becomes the only voter, with the newest

@@ -103,38 +103,35 @@ bool HasStorageFault(const NodeHealth& health) {
   return health.is_write_stalled() || !health.storage_error().empty();
 }
 
-bool IsCatchingUp(const ClusterState& state, const Node& leaf) {
-  return std::ranges::any_of(state.partitions(), [&](const Partition& partition) {
-    const topology::Copy* copy = FindCopy(partition, leaf.id());
-    return copy != nullptr && !copy->in_sync();
+bool IsCatchingUp(CopyIndex& copies, const Node& leaf) {
+  return std::ranges::any_of(copies.GetPartitions(leaf.id()), [&](const Partition& partition) {
+    return !FindCopy(partition, leaf.id())->in_sync();
   });
 }
 
 // Returns whether `leaf` may be the source or the target of a catch-up.
-bool IsTransferringCopy(const ClusterState& state, const Node& leaf) {
-  return std::ranges::any_of(state.partitions(), [&](const Partition& partition) {
-    return FindCopy(partition, leaf.id()) != nullptr &&
-           !std::ranges::all_of(partition.copies(), &topology::Copy::in_sync);
+bool IsTransferringCopy(CopyIndex& copies, const Node& leaf) {
+  return std::ranges::any_of(copies.GetPartitions(leaf.id()), [&](const Partition& partition) {
+    return !std::ranges::all_of(partition.copies(), &topology::Copy::in_sync);
   });
 }
 
 // Returns whether a partition would refuse service without `node`, now or once the partner stops.
-bool IsNeeded(const ClusterState& state, const Node& node) {
+bool IsNeeded(const ClusterState& state, CopyIndex& copies, const Node& node) {
   if (const Node* partner = FindNode(state, node.partner_id());
       partner != nullptr && (partner->is_down() || partner->is_degraded() ||
                              partner->is_stopping() || partner->assignment() != Node::MEMBER)) {
     return true;
   }
-  return std::ranges::any_of(state.partitions(), [&](const Partition& partition) {
+  return std::ranges::any_of(copies.GetPartitions(node.id()), [&](const Partition& partition) {
     const auto can_take_over = [&](const topology::Copy& other) {
       return other.node_id() != node.id() && IsCopyAvailable(other, MakeLeafLookup(state));
     };
     const topology::Copy* copy = FindCopy(partition, node.id());
     // A stale copy that was complete can continue from the witness log, or by FORCE.
-    return copy != nullptr &&
-           (copy->in_sync()
-                ? std::ranges::none_of(partition.copies(), can_take_over)
-                : copy->boot_id() != 0 && NeedsCandidate(partition, MakeLeafLookup(state)));
+    return copy->in_sync()
+               ? std::ranges::none_of(partition.copies(), can_take_over)
+               : copy->boot_id() != 0 && NeedsCandidate(partition, MakeLeafLookup(state));
   });
 }
 
@@ -152,15 +149,15 @@ void DegradationDetector::RecordHealth(NodeId node_id, BootId boot_id, const Nod
 void DegradationDetector::UpdateNodes(MapEditor& editor, Duration now) {
   now_ = now;
   ClusterState& state = editor.state();
-  std::erase_if(records_, [&](const auto& entry) { return !FindNode(state, entry.first); });
+  absl::erase_if(records_, [&](const auto& entry) { return !FindNode(state, entry.first); });
   for (auto& [node_id, record] : records_) record.needs_disk_probe = false;
   const NodeHealth leaf_medians = ComputeMedians(state, Node::LEAF);
   const NodeHealth aggregator_medians = ComputeMedians(state, Node::AGGREGATOR);
-  std::map<NodeId, NodeId> partner_ids = FindActingPartners(state);
+  copies_.emplace(state);
   for (Node& node : *state.mutable_nodes()) {
     const bool is_leaf = node.role() == Node::LEAF;
-    const Baseline baseline =
-        GetBaseline(partner_ids[node.id()], is_leaf ? leaf_medians : aggregator_medians);
+    const Baseline baseline = GetBaseline(FindActingPartner(state, *copies_, node),
+                                          is_leaf ? leaf_medians : aggregator_medians);
     const std::string reason = node.is_degraded() ? CheckRecovery(state, node, baseline)
                                                   : DiagnoseNode(state, node, baseline);
     if (reason.empty()) continue;
@@ -176,6 +173,7 @@ void DegradationDetector::UpdateNodes(MapEditor& editor, Duration now) {
       editor.AddEvent("node_readmitted", node.name(), reason);
     }
   }
+  copies_.reset();
 }
 
 bool DegradationDetector::NeedsDiskProbe(NodeId node_id) const {
@@ -243,10 +241,10 @@ bool DegradationDetector::HasSlowLink(const NodeHealth& health, const NodeHealth
 std::string DegradationDetector::DiagnoseNode(const ClusterState& state, const Node& node,
                                               const Baseline& baseline) {
   NodeRecord& record = records_[node.id()];
-  std::string reason = DiagnoseStore(state, node, baseline);
+  std::string reason = DiagnoseStore(node, baseline);
   if (reason.empty()) reason = DiagnoseDisk(state, node, baseline);
-  if (reason.empty()) reason = DiagnoseReads(state, node, baseline);
-  if (reason.empty()) reason = DiagnoseLink(state, node, baseline);
+  if (reason.empty()) reason = DiagnoseReads(node, baseline);
+  if (reason.empty()) reason = DiagnoseLink(node, baseline);
   if (record.timers.starvation.Update(IsStarved(node, record.health, baseline.health), now_) >=
       kStarvationTimeout) {
     reason = fmt::format(
@@ -258,7 +256,7 @@ std::string DegradationDetector::DiagnoseNode(const ClusterState& state, const N
   }
   const bool are_reports_recent = HasRecentReport(record) && (baseline.partner == nullptr ||
                                                               HasRecentReport(*baseline.partner));
-  return reason.empty() || !are_reports_recent || IsNeeded(state, node) ? "" : reason;
+  return reason.empty() || !are_reports_recent || IsNeeded(state, *copies_, node) ? "" : reason;
 }
 
 // The log's latency only triggers probes on both leaves, since it includes the shard's queueing
@@ -269,7 +267,7 @@ std::string DegradationDetector::DiagnoseDisk(const ClusterState& state, const N
   const NodeHealth& health = record.health;
   const bool is_log_slow = baseline.partner != nullptr && !leaf.is_down() &&
                            IsDiskSlow(health.log_sync_microseconds(), health, baseline.health) &&
-                           !IsCatchingUp(state, leaf) && !IsNeeded(state, leaf);
+                           !IsCatchingUp(*copies_, leaf) && !IsNeeded(state, *copies_, leaf);
   if (record.timers.slow_log.Update(is_log_slow, now_) >= kSlowLogTimeout) {
     record.needs_disk_probe = baseline.partner->needs_disk_probe = true;
   }
@@ -281,12 +279,11 @@ std::string DegradationDetector::DiagnoseDisk(const ClusterState& state, const N
                      baseline.health.disk_probe_microseconds() / 1e3);
 }
 
-std::string DegradationDetector::DiagnoseReads(const ClusterState& state, const Node& leaf,
-                                               const Baseline& baseline) {
+std::string DegradationDetector::DiagnoseReads(const Node& leaf, const Baseline& baseline) {
   NodeRecord& record = records_[leaf.id()];
   const bool is_slow = baseline.partner != nullptr && !leaf.is_down() &&
                        HasSlowReads(record.health, baseline.health) &&
-                       !IsTransferringCopy(state, leaf);
+                       !IsTransferringCopy(*copies_, leaf);
   if (is_slow) record.needs_disk_probe = baseline.partner->needs_disk_probe = true;
   if (record.timers.slow_reads.Update(is_slow, now_) < kSlowReadTimeout) return "";
   return fmt::format("has a slow disk: a read takes {:.1f} ms, against {:.1f} ms elsewhere",
@@ -294,15 +291,14 @@ std::string DegradationDetector::DiagnoseReads(const ClusterState& state, const 
                      baseline.health.disk_read_microseconds() / 1e3);
 }
 
-std::string DegradationDetector::DiagnoseLink(const ClusterState& state, const Node& leaf,
-                                              const Baseline& baseline) {
+std::string DegradationDetector::DiagnoseLink(const Node& leaf, const Baseline& baseline) {
   NodeRecord& record = records_[leaf.id()];
   // A copy can saturate a healthy link. But a lossy link causes small catch-ups all the time.
   const bool is_disk_busy =
       std::max(record.health.disk_bytes_per_second(), baseline.health.disk_bytes_per_second()) >=
       kMinOverloadDiskBytesPerSecond;
   const bool is_slow = baseline.partner != nullptr && HasSlowLink(record.health, baseline.health) &&
-                       !(is_disk_busy && IsTransferringCopy(state, leaf));
+                       !(is_disk_busy && IsTransferringCopy(*copies_, leaf));
   if (record.timers.slow_link.Update(is_slow, now_) < kSlowLinkTimeout) return "";
   return fmt::format(
       "has a slow link: its round trips have grown by {:.1f} ms, against {:.1f} ms elsewhere",
@@ -311,13 +307,12 @@ std::string DegradationDetector::DiagnoseLink(const ClusterState& state, const N
 }
 
 // Only a primary refuses writes during a stall.
-std::string DegradationDetector::DiagnoseStore(const ClusterState& state, const Node& leaf,
-                                               const Baseline& baseline) {
+std::string DegradationDetector::DiagnoseStore(const Node& leaf, const Baseline& baseline) {
   NodeRecord& record = records_[leaf.id()];
   const std::string& error = record.health.storage_error();
-  const bool is_refusing_writes =
-      record.health.is_write_stalled() &&
-      std::ranges::count(state.partitions(), leaf.id(), &Partition::primary_node_id) != 0;
+  const bool is_refusing_writes = record.health.is_write_stalled() &&
+                                  std::ranges::count(copies_->GetPartitions(leaf.id()), leaf.id(),
+                                                     &Partition::primary_node_id) != 0;
   if (record.timers.storage_fault.Update(is_refusing_writes || !error.empty(), now_) <
           kStorageFaultTimeout ||
       (baseline.partner != nullptr &&
@@ -331,7 +326,7 @@ std::string DegradationDetector::DiagnoseStore(const ClusterState& state, const 
 
 std::string DegradationDetector::CheckRecovery(const ClusterState& state, const Node& node,
                                                const Baseline& baseline) {
-  if (IsNeeded(state, node)) return "is needed, because its partner cannot serve alone";
+  if (IsNeeded(state, *copies_, node)) return "is needed, because its partner cannot serve alone";
   NodeRecord& record = records_[node.id()];
   const NodeHealth& health = record.health;
   bool is_healthy = HasRecentReport(record) && !IsStarved(node, health, baseline.health) &&

@@ -1,12 +1,14 @@
 #ifndef TWINLEAF_MASTER_DEGRADATION_DETECTOR_H_
 #define TWINLEAF_MASTER_DEGRADATION_DETECTOR_H_
 
-#include <map>
+#include <absl/container/node_hash_map.h>
+
 #include <optional>
 #include <string>
 
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "master/copy_index.h"
 #include "master/map_editor.h"
 #include "topology/cluster_status.pb.h"
 
@@ -79,17 +81,15 @@ class DegradationDetector {
                            const Baseline& baseline);
   std::string DiagnoseDisk(const topology::ClusterState& state, const topology::Node& leaf,
                            const Baseline& baseline);
-  std::string DiagnoseReads(const topology::ClusterState& state, const topology::Node& leaf,
-                            const Baseline& baseline);
-  std::string DiagnoseLink(const topology::ClusterState& state, const topology::Node& leaf,
-                           const Baseline& baseline);
-  std::string DiagnoseStore(const topology::ClusterState& state, const topology::Node& leaf,
-                            const Baseline& baseline);
+  std::string DiagnoseReads(const topology::Node& leaf, const Baseline& baseline);
+  std::string DiagnoseLink(const topology::Node& leaf, const Baseline& baseline);
+  std::string DiagnoseStore(const topology::Node& leaf, const Baseline& baseline);
   std::string CheckRecovery(const topology::ClusterState& state, const topology::Node& node,
                             const Baseline& baseline);
 
   Duration now_{};
-  std::map<NodeId, NodeRecord> records_;
+  absl::node_hash_map<NodeId, NodeRecord> records_;
+  std::optional<CopyIndex> copies_;  // Set during UpdateNodes().
 };
 
 }  // namespace twinleaf::master

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
+#include <iterator>
 #include <tuple>
 
 #include "master/messages.h"
@@ -38,23 +40,26 @@ constexpr Duration kStallRecoveryTime = milliseconds(500);
 constexpr Duration kRelapseInterval = milliseconds(3000);
 constexpr Duration kInitialBackoff = milliseconds(2000);
 constexpr int kMaxBackoffExponent = 7;
-constexpr size_t kObserverCount = 3;
+// Silent nodes that exceed the observers' limits take turns of this length.
+constexpr Duration kProbeTurnDuration = milliseconds(1000);
 
 bool IsUpAggregator(const Node& node) { return node.role() == Node::AGGREGATOR && !node.is_down(); }
 
 // Counts the partitions that would refuse service without `leaf_id`.
-int CountSoleCopies(const ClusterState& state, NodeId leaf_id) {
-  return static_cast<int>(std::ranges::count_if(state.partitions(), [&](const auto& partition) {
-    return partition.primary_node_id() == leaf_id &&
-           topology::CountAvailableCopies(partition, topology::MakeLeafLookup(state)) < 2;
-  }));
+int CountSoleCopies(const ClusterState& state, CopyIndex& copies, NodeId leaf_id) {
+  return static_cast<int>(std::ranges::count_if(
+      copies.GetPartitions(leaf_id), [&](const topology::Partition& partition) {
+        return partition.primary_node_id() == leaf_id &&
+               topology::CountAvailableCopies(partition, topology::MakeLeafLookup(state)) < 2;
+      }));
 }
 
-bool HasOnlyInSyncCopy(const ClusterState& state, NodeId leaf_id) {
-  return std::ranges::any_of(state.partitions(), [&](const topology::Partition& partition) {
-    return partition.primary_node_id() == leaf_id &&
-           std::ranges::count_if(partition.copies(), &topology::Copy::in_sync) == 1;
-  });
+bool HasOnlyInSyncCopy(CopyIndex& copies, NodeId leaf_id) {
+  return std::ranges::any_of(
+      copies.GetPartitions(leaf_id), [&](const topology::Partition& partition) {
+        return partition.primary_node_id() == leaf_id &&
+               std::ranges::count_if(partition.copies(), &topology::Copy::in_sync) == 1;
+      });
 }
 
 }  // namespace
@@ -86,14 +91,17 @@ void FailureDetector::RecordLinkFailure(NodeId node_id) {
 }
 
 std::map<NodeId, std::string_view> FailureDetector::FindFailedNodes(const ClusterState& state) {
-  std::erase_if(records_, [&](const auto& entry) { return !FindNode(state, entry.first); });
-  partner_ids_ = FindActingPartners(state);
+  copies_.emplace(state);
   int stalled_count = 0;
   for (const Node& node : state.nodes()) {
     NodeRecord& record = GetRecord(node.id());
+    record.partner_id = FindActingPartner(state, *copies_, node);
     std::erase_if(record.reports,
                   [&](const auto& entry) { return now_ - entry.second.time > kReportLifetime; });
     if (!node.is_down() && now_ < record.recovery_time) ++stalled_count;
+  }
+  if (std::ssize(records_) > state.nodes_size()) {
+    absl::erase_if(records_, [&](const auto& entry) { return !FindNode(state, entry.first); });
   }
   const bool is_stall_widespread = stalled_count > 2 + state.nodes_size() / 50;
 
@@ -109,6 +117,7 @@ std::map<NodeId, std::string_view> FailureDetector::FindFailedNodes(const Cluste
     }
     if (!reason.empty()) failed_nodes[node.id()] = reason;
   }
+  copies_.reset();
   return failed_nodes;
 }
 
@@ -128,51 +137,67 @@ std::set<NodeId> FailureDetector::FindNodesCutFromMaster() const {
   return node_ids;
 }
 
-bool FailureDetector::IsLeafCutFromAggregator(const ClusterState& state, const Node& node,
-                                              const NodeRecord& record) const {
-  return node.role() == Node::LEAF && (IsResponsive(node.id()) || IsReachedByObserver(record)) &&
-         std::ranges::any_of(record.reports, [&](const auto& entry) {
-           const Node* observer = FindNode(state, entry.first);
-           return observer != nullptr && IsUpAggregator(*observer) &&
-                  entry.second.silence >= kObserverTimeout;
-         });
+int FailureDetector::CountSuspectingAggregators(const ClusterState& state, const Node& node) {
+  const NodeRecord& record = GetRecord(node.id());
+  if (record.reports.empty() || node.role() != Node::LEAF || node.is_down() ||
+      (!IsResponsive(node.id()) && !IsReachedByObserver(record))) {
+    return 0;
+  }
+  return static_cast<int>(std::ranges::count_if(record.reports, [&](const auto& entry) {
+    const Node* observer = FindNode(state, entry.first);
+    return observer != nullptr && IsUpAggregator(*observer) &&
+           entry.second.silence >= kObserverTimeout;
+  }));
 }
 
-FailureDetector::ProbeRequests FailureDetector::PlanProbes(const ClusterState& state) const {
-  ProbeRequests requests;
+// An idle aggregator would not notice that it is cut off from a leaf too. The leaves that most
+// aggregators suspect come first, each with its partner if that is suspected as well.
+void FailureDetector::AddAggregatorProbes(const ClusterState& state, ProbeRequests& requests) {
+  std::multimap<int, const Node*, std::greater<>> leaves;
   for (const Node& node : state.nodes()) {
-    const auto record = records_.find(node.id());
-    if (node.is_down() || record == records_.end()) continue;
-    if (IsLeafCutFromAggregator(state, node, record->second)) {
-      // An idle aggregator would not notice that it is cut off too.
-      for (const Node& aggregator : state.nodes()) {
-        if (IsUpAggregator(aggregator)) requests[aggregator.id()].push_back(node.id());
-      }
-    }
-    if (IsResponsive(node.id())) continue;
-    std::vector<NodeId> observer_ids = {state.master_id()};
-    const NodeId partner_id = GetPartnerId(node);
-    if (IsResponsive(partner_id)) observer_ids.push_back(partner_id);
-    // Starting behind the node itself spreads the probes of many nodes over many observers.
-    auto observer = record;
-    // Only a leaf can tell a dead leaf from one that is cut off from all aggregators.
-    bool needs_leaf = node.role() == Node::LEAF && !IsResponsive(partner_id);
-    for (size_t i = 1; i < records_.size() && needs_leaf; ++i) {
-      if (++observer == records_.end()) observer = records_.begin();
-      const Node* other = FindNode(state, observer->first);
-      needs_leaf = other == nullptr || other->role() != Node::LEAF || !IsResponsive(other->id());
-      if (!needs_leaf) observer_ids.push_back(observer->first);
-    }
-    observer = record;
-    for (size_t i = 1; i < records_.size() && observer_ids.size() <= kObserverCount; ++i) {
-      if (++observer == records_.end()) observer = records_.begin();
-      if (IsResponsive(observer->first) && std::ranges::count(observer_ids, observer->first) == 0) {
-        observer_ids.push_back(observer->first);
-      }
-    }
-    for (const NodeId observer_id : observer_ids) requests[observer_id].push_back(node.id());
+    if (const int count = CountSuspectingAggregators(state, node)) leaves.emplace(count, &node);
   }
-  return requests;
+  if (leaves.empty()) return;
+  std::set<NodeId> leaf_ids;
+  for (const auto& [count, leaf] : leaves) {
+    if (leaf_ids.size() + 2 > ProbePlan::kMaxTargetCount) break;
+    leaf_ids.insert(leaf->id());
+    const Node* partner = FindNode(state, GetPartnerId(*leaf));
+    if (partner != nullptr && CountSuspectingAggregators(state, *partner) > 0) {
+      leaf_ids.insert(partner->id());
+    }
+  }
+  for (const Node& node : state.nodes()) {
+    if (IsUpAggregator(node)) std::ranges::copy(leaf_ids, std::back_inserter(requests[node.id()]));
+  }
+}
+
+ProbeRequests FailureDetector::PlanProbes(const ClusterState& state) {
+  std::vector<const Node*> silent_nodes;
+  for (const Node& node : state.nodes()) {
+    if (!node.is_down() && !IsResponsive(node.id())) silent_nodes.push_back(&node);
+  }
+  if (now_ - probe_turn_time_ >= kProbeTurnDuration) {
+    probe_turn_time_ = now_;
+    first_probed_id_ = first_unobserved_id_;
+  }
+  first_unobserved_id_ = 0;
+  ProbePlan plan(state.master_id());
+  if (!silent_nodes.empty()) {
+    for (const Node& node : state.nodes()) {
+      if (IsResponsive(node.id())) plan.AddObserver(node);
+    }
+  }
+  std::ranges::rotate(silent_nodes,
+                      std::ranges::lower_bound(silent_nodes, first_probed_id_, {}, &Node::id));
+  for (const Node* node : silent_nodes) {
+    const NodeId partner_id = GetPartnerId(*node);
+    if (plan.AssignObservers(*node, IsResponsive(partner_id) ? partner_id : 0)) continue;
+    GetRecord(node->id()).unobserved_time = now_;
+    if (first_unobserved_id_ == 0) first_unobserved_id_ = node->id();
+  }
+  AddAggregatorProbes(state, plan.requests());
+  return std::move(plan.requests());
 }
 
 bool FailureDetector::IsResponsive(NodeId node_id) const {
@@ -183,13 +208,12 @@ bool FailureDetector::IsResponsive(NodeId node_id) const {
 }
 
 FailureDetector::NodeRecord& FailureDetector::GetRecord(NodeId node_id) {
-  return records_.try_emplace(node_id, NodeRecord{.heartbeat_time = now_}).first->second;
+  const auto [entry, is_new] = records_.try_emplace(node_id);
+  if (is_new) entry->second.heartbeat_time = now_;
+  return entry->second;
 }
 
-NodeId FailureDetector::GetPartnerId(const Node& node) const {
-  const auto entry = partner_ids_.find(node.id());
-  return entry == partner_ids_.end() ? 0 : entry->second;
-}
+NodeId FailureDetector::GetPartnerId(const Node& node) { return GetRecord(node.id()).partner_id; }
 
 std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, const Node& node) {
   if (node.is_down()) return "sends no heartbeats";
@@ -201,8 +225,9 @@ std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, 
     const auto has_witness_log = [&](const topology::Partition& partition) {
       return partition.primary_node_id() == node.id() && partition.witness_log_epoch() != 0;
     };
-    const bool is_replaceable = silence >= kUnconfirmedFailureTimeout &&
-                                std::ranges::any_of(state.partitions(), has_witness_log);
+    const bool is_replaceable =
+        silence >= kUnconfirmedFailureTimeout &&
+        std::ranges::any_of(copies_->GetPartitions(node.id()), has_witness_log);
     if (!partner.has_sent_heartbeat || (partner.has_restarted && !is_replaceable)) return {};
   }
 
@@ -230,7 +255,9 @@ std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, 
     return "answers no probes";
   }
   if (confirmation_count >= 2 && silence >= kFailureTimeout) return "answers no probes";
-  return silence >= kUnconfirmedFailureTimeout ? "sends no heartbeats" : "";
+  // A node that has had no observer may be one that only the master cannot reach.
+  const bool was_observed = record.unobserved_time < now_ - kUnconfirmedFailureTimeout;
+  return silence >= kUnconfirmedFailureTimeout && was_observed ? "sends no heartbeats" : "";
 }
 
 std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& state,
@@ -241,7 +268,7 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
   if (partner == nullptr || partner->is_down()) return {};
   // A stale partner may be unable to take over, so no fault of its links counts against the leaf.
   if (!IsResponsive(partner->id())) {
-    return leaf.is_down() && !HasOnlyInSyncCopy(state, leaf.id()) ? "waits for its partner" : "";
+    return leaf.is_down() && !HasOnlyInSyncCopy(*copies_, leaf.id()) ? "waits for its partner" : "";
   }
 
   const Duration stall_timeout = leaf.is_down()        ? kStallSuspicionTimeout
@@ -261,24 +288,26 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
   const int partner_aggregator_count = CountAggregatorsWithoutLink(state, partner->id());
   if (IsUnreachableFrom(leaf.id(), partner->id()) || IsUnreachableFrom(partner->id(), leaf.id())) {
     const auto rank = [&](const Node& node, int count) {
-      return std::tuple(CountSoleCopies(state, node.id()), -count,
+      return std::tuple(CountSoleCopies(state, *copies_, node.id()), -count,
                         !GetRecord(node.id()).has_link_delay, node.id());
     };
     const bool is_demoted =
         leaf.is_down() || rank(leaf, aggregator_count) < rank(*partner, partner_aggregator_count);
-    return is_demoted && !HasOnlyInSyncCopy(state, leaf.id()) ? "has no link to its partner" : "";
+    return is_demoted && !HasOnlyInSyncCopy(*copies_, leaf.id()) ? "has no link to its partner"
+                                                                 : "";
   }
   return DiagnoseAggregatorLinks(state, leaf);
 }
 
 std::string_view FailureDetector::DiagnoseAggregatorLinks(const ClusterState& state,
                                                           const Node& leaf) {
+  const int unlinked_count = CountAggregatorsWithoutLink(state, leaf.id());
+  if (unlinked_count == 0) return {};
   const Node* partner = FindNode(state, GetPartnerId(leaf));
   if (partner == nullptr || partner->is_down() || !IsResponsive(partner->id()) ||
       CountAggregatorsWithoutLink(state, partner->id()) > 0) {
     return {};
   }
-  const int unlinked_count = CountAggregatorsWithoutLink(state, leaf.id());
   return 2 * unlinked_count > std::ranges::count_if(state.nodes(), IsUpAggregator)
              ? "has no link to most aggregators"
              : "";
@@ -307,7 +336,7 @@ bool FailureDetector::UpdateBackoff(const ClusterState& state, const Node& leaf,
       now_ - record.fault_time <
           kInitialBackoff * (1 << std::min(record.relapse_count - 1, kMaxBackoffExponent)) &&
       partner != nullptr && !partner->is_down() && !partner->is_stopping() &&
-      partner->assignment() == Node::MEMBER && CountSoleCopies(state, leaf.id()) == 0;
+      partner->assignment() == Node::MEMBER && CountSoleCopies(state, *copies_, leaf.id()) == 0;
   return record.is_failed;
 }
 

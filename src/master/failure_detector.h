@@ -1,14 +1,19 @@
 #ifndef TWINLEAF_MASTER_FAILURE_DETECTOR_H_
 #define TWINLEAF_MASTER_FAILURE_DETECTOR_H_
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <vector>
 
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "master/copy_index.h"
 #include "master/messages.pb.h"
+#include "master/probe_plan.h"
 #include "topology/cluster_map.h"
 
 namespace twinleaf::master {
@@ -17,9 +22,6 @@ namespace twinleaf::master {
 // other nodes. Performs no I/O and reads no clock. docs/internals/control-plane.md lists the rules.
 class FailureDetector {
  public:
-  // By observer, the nodes that it should probe.
-  using ProbeRequests = std::map<NodeId, std::vector<NodeId>>;
-
   // Advances the detector's time. The caller caps `elapsed`, so that a pause of the master itself
   // does not count as silence of the other nodes.
   void AdvanceTime(Duration elapsed) { now_ += elapsed; }
@@ -37,8 +39,9 @@ class FailureDetector {
   // them.
   std::set<NodeId> FindNodesCutFromMaster() const;
 
-  // Returns the probes that would confirm or refute the suspicion of each silent node.
-  ProbeRequests PlanProbes(const topology::ClusterState& state) const;
+  // Returns the probes that would confirm or refute the suspicion of each silent node. If the
+  // observers do not suffice for all of them, the silent nodes take turns.
+  ProbeRequests PlanProbes(const topology::ClusterState& state);
 
   // Returns whether the master has heard from `node_id` within the last few heartbeat periods.
   bool IsResponsive(NodeId node_id) const;
@@ -55,6 +58,8 @@ class FailureDetector {
     Duration heartbeat_time{};
     // Of the first heartbeat after the last silence.
     Duration return_time{};
+    // The last time at which the node was silent, and no observers were left for it.
+    Duration unobserved_time = Duration::min();
     bool has_sent_heartbeat = false;
     // A heartbeat came from a boot that the map did not name at the time.
     bool has_restarted = false;
@@ -71,17 +76,19 @@ class FailureDetector {
     // Of this boot, the consecutive failures that followed soon after a recovery.
     int relapse_count = 0;
     BootId boot_id = 0;
+    // FindActingPartner(), as of the last FindFailedNodes().
+    NodeId partner_id = 0;
     // By observer.
     std::map<NodeId, ObserverReport> reports;
   };
 
-  // Returns whether `node` is a running leaf that an aggregator does not reach.
-  bool IsLeafCutFromAggregator(const topology::ClusterState& state, const topology::Node& node,
-                               const NodeRecord& record) const;
+  // Returns how many aggregators suspect `node`, if it is a running leaf.
+  int CountSuspectingAggregators(const topology::ClusterState& state, const topology::Node& node);
+  void AddAggregatorProbes(const topology::ClusterState& state, ProbeRequests& requests);
   static bool IsReachedByObserver(const NodeRecord& record);
   NodeRecord& GetRecord(NodeId node_id);
   // Returns zero if `node` has no acting partner.
-  NodeId GetPartnerId(const topology::Node& node) const;
+  NodeId GetPartnerId(const topology::Node& node);
   std::string_view DiagnoseSilentNode(const topology::ClusterState& state,
                                       const topology::Node& node);
   std::string_view DiagnoseAggregatorLinks(const topology::ClusterState& state,
@@ -97,9 +104,12 @@ class FailureDetector {
 
   Duration now_{};
   Duration quorum_loss_time_ = Duration::min();
-  std::map<NodeId, NodeRecord> records_;
-  // FindActingPartners(), as of the last FindFailedNodes().
-  std::map<NodeId, NodeId> partner_ids_;
+  absl::node_hash_map<NodeId, NodeRecord> records_;
+  std::optional<CopyIndex> copies_;  // Set during FindFailedNodes().
+  // The silent node that gets observers first, since when, and the first that then got none.
+  NodeId first_probed_id_ = 0;
+  Duration probe_turn_time_{};
+  NodeId first_unobserved_id_ = 0;
 };
 
 }  // namespace twinleaf::master

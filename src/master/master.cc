@@ -11,10 +11,8 @@
 #include "base/errors.h"
 #include "catalog/catalog.h"
 #include "master/messages.h"
-#include "master/node_lifecycle.h"
 #include "master/pairing.h"
 #include "master/reconciler.h"
-#include "master/takeover_events.h"
 #include "master/voter_selection.h"
 #include "topology/term_history.h"
 
@@ -28,8 +26,15 @@ using topology::PartitionChange;
 constexpr Duration kTickPeriod = milliseconds(50);
 // Policies that depend on time are evaluated at least this often.
 constexpr Duration kIdleStepPeriod = milliseconds(250);
-// Every node pays for every version, so requests are batched for longer in a larger cluster.
-constexpr Duration kBatchDelayPerNode = std::chrono::microseconds(200);
+// Every node pays for every version, so the sustained rate of versions falls with the size of the
+// cluster. A failover or a schema change takes a burst of versions, and urgent ones have a reserve.
+constexpr Duration kVersionPeriodPerNode = std::chrono::microseconds(200);
+constexpr int kVersionBurstSize = 6;
+constexpr int kUrgentVersionBurstSize = 10;
+// Within a burst, requests that are not urgent are batched for one period, or at most this long.
+constexpr Duration kMaxBatchDelay = milliseconds(10);
+// A detection visits all nodes, so the events that call for one are batched.
+constexpr Duration kDetectionDelayPerNode = std::chrono::microseconds(10);
 // A master that has lost its quorum would blame the nodes for its own isolation.
 constexpr Duration kMaxQuorumAgeForDetection = milliseconds(300);
 // A leaf that has just started must wait out the leases of its earlier boot before it can serve,
@@ -67,14 +72,14 @@ void SkipLostVersions(uint64_t gap, topology::ClusterState& state) {
   }
 }
 
-// The result changes with any change of `state`. The catalog's version stands for its entries,
-// which can be large.
-std::string SerializeWithoutEntries(topology::ClusterState& state) {
-  google::protobuf::Map<std::string, std::string> entries;
-  entries.swap(*state.mutable_catalog()->mutable_entries());
-  std::string bytes = state.SerializeAsString();
-  entries.swap(*state.mutable_catalog()->mutable_entries());
-  return bytes;
+void MarkEditedPartitions(const topology::MapChange& change, MapTracker& tracker) {
+  if (change.has_partitions()) {
+    for (const PartitionChange& part : change.partitions().changes()) {
+      tracker.MarkPartition(part.partition_id());
+    }
+  } else if (change.has_repair() || change.node().accepts_data_loss()) {
+    tracker.MarkAllPartitions();
+  }
 }
 
 }  // namespace
@@ -89,7 +94,8 @@ Master::Master(const io::Environment& environment, rpc::Transport* transport,
       state_(std::move(state)),
       tick_time_(GetTime()),
       tick_timer_(environment.loop),
-      step_timer_(environment.loop) {
+      step_timer_(environment.loop),
+      detection_timer_(environment.loop) {
   const consensus::Value& value = leader_->value();
   MapEditor editor(&state_, environment_.clock->GetWallTime());
   const bool is_forced = state_.version() != value.index();
@@ -101,6 +107,7 @@ Master::Master(const io::Environment& environment, rpc::Transport* transport,
   RegisterNode(editor, description);
   editor.AddEvent(is_forced ? "master_forced" : "master_elected", description.name(),
                   fmt::format("term {}", state_.term()));
+  nominations_ = ListNominations(state_, tracker_.SelectUnsettledPartitions());
   failed_nodes_ = detector_.FindFailedNodes(state_);
   ScheduleStep(/*is_urgent=*/true);
   tick_timer_.StartPeriodic(kTickPeriod, [this] { HandleTick(); });
@@ -139,7 +146,7 @@ void Master::HandleHeartbeat(Requester sender, const Heartbeat& heartbeat, Heart
       reply.add_probe_node_ids(result.node_id());
     }
   }
-  if (is_urgent) DetectFailures();
+  if (is_urgent) ScheduleDetection();
 }
 
 void Master::HandleChangeRequest(Requester requester, ChangeRequest request) {
@@ -180,7 +187,7 @@ void Master::HandleLinkFailure(NodeId node_id) {
   detector_.RecordLinkFailure(node_id);
   if (!was_responsive) return;
   probe_time_ = {};
-  DetectFailures();
+  ScheduleDetection();
 }
 
 void Master::FailPendingRequests() {
@@ -219,7 +226,15 @@ void Master::HandleTick() {
   if (now - step_time_ >= kIdleStepPeriod) ScheduleStep(/*is_urgent=*/false);
 }
 
+void Master::ScheduleDetection() {
+  const Duration delay = detection_time_ + kDetectionDelayPerNode * state_.nodes_size() - GetTime();
+  if (delay <= Duration::zero()) return DetectFailures();
+  if (!detection_timer_.is_pending()) detection_timer_.Start(delay, [this] { DetectFailures(); });
+}
+
 void Master::DetectFailures() {
+  detection_timer_.Cancel();
+  detection_time_ = GetTime();
   if (committed_version_ == 0) return;
   if (leader_->GetQuorumAge() > kMaxQuorumAgeForDetection) return detector_.RecordQuorumLoss();
   std::map<NodeId, std::string_view> failed_nodes = detector_.FindFailedNodes(state_);
@@ -245,12 +260,27 @@ void Master::DetectFailures() {
 void Master::ScheduleStep(bool is_urgent) {
   is_step_urgent_ |= is_urgent;
   if (is_proposing_ || (step_timer_.is_pending() && !is_urgent)) return;
-  const Duration batch_delay = step_time_ + kBatchDelayPerNode * state_.nodes_size() - GetTime();
-  step_timer_.Start(is_step_urgent_ ? Duration::zero() : std::max(batch_delay, Duration::zero()),
-                    [this] { RunStep(); });
+  const int burst_size = is_step_urgent_ ? kUrgentVersionBurstSize : kVersionBurstSize;
+  const Duration period = kVersionPeriodPerNode * state_.nodes_size();
+  MonotonicTime start_time = version_budget_time_ - (burst_size - 1) * period;
+  if (!is_step_urgent_) {
+    // Urgent versions can exhaust the budget, but delay no other step by more than two periods.
+    start_time = std::clamp(start_time, step_time_ + std::min(period, kMaxBatchDelay),
+                            step_time_ + 2 * period);
+  }
+  step_timer_.Start(std::max(start_time - GetTime(), Duration::zero()), [this] { RunStep(); });
 }
 
-void Master::AdvancePartitions(const std::set<NodeId>& lost_ids) {
+// Returns the number of the resulting layout.
+uint64_t Master::UpdatePairs(MapEditor& editor) {
+  const bool are_joins_paused = detector_.now() - join_time_ >= kJoinPause;
+  const std::pair inputs(tracker_.RefreshLayout(), are_joins_paused);
+  if (std::exchange(pairing_inputs_, inputs) == inputs) return inputs.first;
+  ArrangePairs(editor, are_joins_paused);
+  return tracker_.RefreshLayout();
+}
+
+void Master::AdvancePartitions(MapEditor& editor, const std::set<NodeId>& lost_ids) {
   const bool has_paused = step_time_ - last_move_time_ >= kMovePause;
   std::set<NodeId> excluded_target_ids = FindFreshLeaves();
   const auto is_handing_over = [](const Node& node) {
@@ -260,10 +290,14 @@ void Master::AdvancePartitions(const std::set<NodeId>& lost_ids) {
       std::ranges::none_of(state_.nodes(), is_handing_over)) {
     for (const Node& node : state_.nodes()) excluded_target_ids.insert(node.id());
   }
-  if (!ReconcilePartitions(state_, excluded_target_ids, detector_.FindNodesCutFromMaster(),
-                           lost_ids)) {
-    return;
-  }
+  const std::vector<PartitionId>& ids = tracker_.SelectUnsettledPartitions();
+  RecordCopyTimes(state_, ids, detector_.now(), copy_times_);
+  const ReconciliationResult result = ReconcilePartitions(
+      state_, ids, excluded_target_ids, detector_.FindNodesCutFromMaster(), lost_ids);
+  for (const PartitionId id : result.changed_ids) tracker_.MarkPartition(id);
+  const Nominations former_nominations = std::exchange(nominations_, ListNominations(state_, ids));
+  ReportNominationChanges(editor, former_nominations, nominations_);
+  if (!result.has_new_move) return;
   if (has_paused) first_move_time_ = step_time_;
   last_move_time_ = step_time_;
 }
@@ -272,7 +306,6 @@ void Master::RunStep() {
   is_step_urgent_ = false;
   step_time_ = GetTime();
   MapEditor editor(&state_, environment_.clock->GetWallTime());
-  const Nominations former_nominations = ListNominations(state_);
   for (const auto& [node_id, description] : std::exchange(descriptions_, {})) {
     RegisterNode(editor, description);
     fresh_times_[node_id] = detector_.now();
@@ -281,23 +314,26 @@ void Master::RunStep() {
   degradation_detector_.UpdateNodes(editor, detector_.now());
   UpdateNodeStates(editor, failed_nodes_);
   const std::set<NodeId> lost_ids = HandleDownNodes(editor);
-  ArrangePairs(editor, detector_.now() - join_time_ >= kJoinPause);
-  AdvancePartitions(lost_ids);
-  ReportNominationChanges(editor, former_nominations);
+  const uint64_t layout_number = UpdatePairs(editor);
+  AdvancePartitions(editor, lost_ids);
   ReportCompletedFailovers(editor);
+  const int node_count = state_.nodes_size();
   DeleteRemovedNodes(editor, detector_.now(), copy_times_);
-  const std::set<NodeId> voter_ids = UpdateVoters(editor, lost_ids);
+  const std::set<NodeId> voter_ids = UpdateVoters(
+      editor, state_.nodes_size() == node_count ? layout_number : tracker_.RefreshLayout(),
+      lost_ids);
 
   const consensus::Value& value = leader_->value();
-  if (value.previous_voter_ids().empty() && std::ranges::equal(voter_ids, value.voter_ids()) &&
-      SerializeWithoutEntries(state_) == proposed_bytes_) {
+  if (!tracker_.FinishStep() && value.previous_voter_ids().empty() &&
+      std::ranges::equal(voter_ids, value.voter_ids())) {
     AnswerProposedRequests();
     return;
   }
   state_.set_version(value.index() + 1);
-  proposed_bytes_ = SerializeWithoutEntries(state_);
+  version_budget_time_ =
+      std::max(version_budget_time_, step_time_) + kVersionPeriodPerNode * state_.nodes_size();
   is_proposing_ = true;
-  leader_->Propose(state_.SerializeAsString(), voter_ids, [this] { HandleCommit(); });
+  leader_->Propose(tracker_.EncodeProposal(), voter_ids, [this] { HandleCommit(); });
 }
 
 void Master::ApplyRequests(MapEditor& editor) {
@@ -305,6 +341,7 @@ void Master::ApplyRequests(MapEditor& editor) {
     Request request =
         std::move(unproposed_requests_.extract(unproposed_requests_.begin()).mapped());
     request.result = ApplyChange(editor, request.requester, request.message.change());
+    MarkEditedPartitions(request.message.change(), tracker_);
     proposed_requests_.push_back(std::move(request));
   }
 }
@@ -316,16 +353,11 @@ std::set<NodeId> Master::HandleDownNodes(MapEditor& editor) {
     return node == nullptr || !node->is_down();
   });
   std::set<NodeId> lost_ids;
+  std::set<NodeId> new_down_ids;
   for (Node& node : *state_.mutable_nodes()) {
     if (!node.is_down()) continue;
     const auto [entry, is_new] = down_times_.try_emplace(node.id(), detector_.now());
-    for (int id = 0; is_new && id < state_.partitions_size(); ++id) {
-      if (state_.partitions(id).primary_node_id() != node.id()) continue;
-      // An unfinished failover to this leaf continues as that of this leaf.
-      for (auto& [leaf_id, failover] : failovers_) std::erase(failover.partition_ids, id);
-      failovers_[node.id()].start_time = GetTime();
-      failovers_[node.id()].partition_ids.push_back(id);
-    }
+    if (is_new) new_down_ids.insert(node.id());
     fresh_times_[node.id()] = detector_.now();
     // A stopping leaf that has handed over goes on serving its snapshots.
     if (node.is_stopping() && detector_.IsResponsive(node.id())) entry->second = detector_.now();
@@ -336,7 +368,22 @@ std::set<NodeId> Master::HandleDownNodes(MapEditor& editor) {
       ReplaceWithSpare(editor, node);
     }
   }
+  if (!new_down_ids.empty()) StartFailovers(new_down_ids);
   return lost_ids;
+}
+
+void Master::StartFailovers(const std::set<NodeId>& leaf_ids) {
+  const auto has_failed = [&](int id) {
+    return leaf_ids.contains(state_.partitions(id).primary_node_id());
+  };
+  // An unfinished failover to one of these leaves continues as that of this leaf.
+  for (auto& [leaf_id, failover] : failovers_) std::erase_if(failover.partition_ids, has_failed);
+  for (int id = 0; id < state_.partitions_size(); ++id) {
+    if (!has_failed(id)) continue;
+    Failover& failover = failovers_[state_.partitions(id).primary_node_id()];
+    failover.start_time = GetTime();
+    failover.partition_ids.push_back(id);
+  }
 }
 
 std::set<NodeId> Master::FindFreshLeaves() {
@@ -365,10 +412,15 @@ void Master::ReportCompletedFailovers(MapEditor& editor) {
 }
 
 // Returns the voters of the next version. New ones are verified as learners first.
-std::set<NodeId> Master::UpdateVoters(MapEditor& editor, const std::set<NodeId>& lost_ids) {
+std::set<NodeId> Master::UpdateVoters(MapEditor& editor, uint64_t layout_number,
+                                      const std::set<NodeId>& lost_ids) {
   const consensus::Value& value = leader_->value();
   const std::set<NodeId> current_ids(value.voter_ids().begin(), value.voter_ids().end());
-  std::set<NodeId> next_ids = ChooseVoters(state_, current_ids, lost_ids);
+  const std::tuple inputs(layout_number, current_ids, lost_ids);
+  if (std::exchange(voter_inputs_, inputs) != inputs) {
+    chosen_voter_ids_ = ChooseVoters(state_, current_ids, lost_ids);
+  }
+  std::set<NodeId> next_ids = chosen_voter_ids_;
   leader_->SetLearners(next_ids);
   const bool are_ready = std::ranges::all_of(
       next_ids, [&](NodeId id) { return current_ids.contains(id) || leader_->IsReadyToVote(id); });
@@ -397,7 +449,7 @@ void Master::HandleCommit() {
   }
   is_proposing_ = false;
   committed_version_ = state_.version();
-  commit_handler_(state_);
+  commit_handler_(state_, tracker_.proposed_partition_ids());
   AnswerProposedRequests();
   // One version can enable the next, such as the removal of a copy after a move.
   ScheduleStep(is_step_urgent_);

@@ -6,8 +6,11 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -18,7 +21,10 @@
 #include "master/degradation_detector.h"
 #include "master/failure_detector.h"
 #include "master/map_editor.h"
+#include "master/map_tracker.h"
 #include "master/messages.pb.h"
+#include "master/node_lifecycle.h"
+#include "master/takeover_events.h"
 #include "rpc/transport.h"
 #include "topology/cluster_map.h"
 
@@ -30,7 +36,9 @@ namespace twinleaf::master {
 // version. Used only on the control loop.
 class Master {
  public:
-  using CommitHandler = absl::AnyInvocable<void(const topology::ClusterState&)>;
+  // Also gets the partitions that differ from the previous version of this term.
+  using CommitHandler =
+      absl::AnyInvocable<void(const topology::ClusterState&, std::span<const PartitionId>)>;
 
   // `leader` has committed `state` in its own term, and is destroyed together with the master.
   // `description` is this node's. `commit_handler` receives each new version.
@@ -67,15 +75,19 @@ class Master {
 
   bool IsStateConfirmed() const;
   void HandleTick();
+  void ScheduleDetection();
   void DetectFailures();
   void ScheduleStep(bool is_urgent);
   void RunStep();
-  void AdvancePartitions(const std::set<NodeId>& lost_ids);
+  uint64_t UpdatePairs(MapEditor& editor);
+  void AdvancePartitions(MapEditor& editor, const std::set<NodeId>& lost_ids);
   void ApplyRequests(MapEditor& editor);
   std::set<NodeId> HandleDownNodes(MapEditor& editor);
+  void StartFailovers(const std::set<NodeId>& leaf_ids);
   std::set<NodeId> FindFreshLeaves();
   void ReportCompletedFailovers(MapEditor& editor);
-  std::set<NodeId> UpdateVoters(MapEditor& editor, const std::set<NodeId>& lost_ids);
+  std::set<NodeId> UpdateVoters(MapEditor& editor, uint64_t layout_number,
+                                const std::set<NodeId>& lost_ids);
   void HandleCommit();
   void AnswerProposedRequests();
   MonotonicTime GetTime() const { return environment_.clock->GetMonotonicTime(); }
@@ -86,8 +98,12 @@ class Master {
   CommitHandler commit_handler_;
   // The last proposal, except during a step.
   topology::ClusterState state_;
-  // Tells whether a step has changed `state_`.
-  std::string proposed_bytes_;
+  MapTracker tracker_{&state_};
+  // The inputs with which these policies last ran. The numbers are from RefreshLayout().
+  std::pair<uint64_t, bool> pairing_inputs_;
+  std::tuple<uint64_t, std::set<NodeId>, std::set<NodeId>> voter_inputs_;
+  std::set<NodeId> chosen_voter_ids_;
+  Nominations nominations_;
   uint64_t committed_version_ = 0;
   // An operator has forced this election.
   bool is_forced_ = false;
@@ -96,7 +112,10 @@ class Master {
   bool is_proposing_ = false;
   bool is_step_urgent_ = false;
   MonotonicTime step_time_;
+  // Each proposal moves it by one version period past the later of itself and the present.
+  MonotonicTime version_budget_time_;
   MonotonicTime tick_time_;
+  MonotonicTime detection_time_;
   MonotonicTime probe_time_;
   // Of the first and the last planned move since the last pause in the moves.
   MonotonicTime first_move_time_;
@@ -110,7 +129,7 @@ class Master {
   std::map<NodeId, Duration> down_times_;
   std::map<NodeId, Duration> fresh_times_;
   Duration join_time_{};
-  std::map<NodeId, Duration> copy_times_;  // See DeleteRemovedNodes().
+  CopyTimes copy_times_;
   std::map<NodeId, Failover> failovers_;
 
   std::map<NodeId, topology::Node> descriptions_;
@@ -120,6 +139,7 @@ class Master {
 
   io::Timer tick_timer_;
   io::Timer step_timer_;
+  io::Timer detection_timer_;
 };
 
 }  // namespace twinleaf::master

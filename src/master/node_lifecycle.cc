@@ -7,6 +7,7 @@
 
 #include "base/cluster_version.h"
 #include "base/errors.h"
+#include "master/copy_index.h"
 #include "topology/change_log_state.h"
 
 namespace twinleaf::master {
@@ -51,10 +52,9 @@ void ForgetOldestRemovedNode(ClusterState& state) {
 }
 
 // A partition needs the leaf while the leaf is its primary, and until its next primary has started.
-bool IsLeafNeeded(const ClusterState& state, NodeId leaf_id) {
-  return std::ranges::any_of(state.partitions(), [&](const Partition& partition) {
-    const topology::Copy* copy = FindCopy(partition, leaf_id);
-    return copy != nullptr && copy->in_sync() &&
+bool IsLeafNeeded(const ClusterState& state, CopyIndex& copies, NodeId leaf_id) {
+  return std::ranges::any_of(copies.GetPartitions(leaf_id), [&](const Partition& partition) {
+    return FindCopy(partition, leaf_id)->in_sync() &&
            (partition.primary_node_id() == leaf_id ||
             !IsServing(partition, topology::MakeLeafLookup(state)));
   });
@@ -154,12 +154,13 @@ void RegisterNode(MapEditor& editor, const Node& description) {
 
 void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view>& failed_nodes) {
   ClusterState& state = editor.state();
+  CopyIndex copies(state);
   for (Node& node : *state.mutable_nodes()) {
     const auto failure = failed_nodes.find(node.id());
     const bool is_leaf = node.role() == Node::LEAF;
     const bool is_released = is_leaf &&
                              (node.is_stopping() || node.assignment() == Node::DETACHED) &&
-                             !IsLeafNeeded(state, node.id());
+                             !IsLeafNeeded(state, copies, node.id());
     const bool is_down =
         is_released || failure != failed_nodes.end() || (is_leaf && node.is_degraded());
     if (is_down == node.is_down()) continue;
@@ -176,23 +177,27 @@ void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view
   }
 }
 
-void DeleteRemovedNodes(MapEditor& editor, Duration now, std::map<NodeId, Duration>& copy_times) {
+void RecordCopyTimes(const ClusterState& state, std::span<const PartitionId> partition_ids,
+                     Duration now, CopyTimes& copy_times) {
+  for (const PartitionId id : partition_ids) {
+    for (const topology::Copy& copy : state.partitions(static_cast<int>(id)).copies()) {
+      copy_times[copy.node_id()] = now;
+    }
+  }
+}
+
+void DeleteRemovedNodes(MapEditor& editor, Duration now, CopyTimes& copy_times) {
   // A file lasts 10 s, and its reader starts at a ceiling up to 7 s earlier.
   constexpr Duration kBinaryLogDelay = std::chrono::seconds(25);
   ClusterState& state = editor.state();
-  for (const Partition& partition : state.partitions()) {
-    for (const topology::Copy& copy : partition.copies()) copy_times[copy.node_id()] = now;
-  }
+  CopyIndex copies(state);
   for (int index = state.nodes_size() - 1; index >= 0; --index) {
     const Node& node = state.nodes(index);
-    const auto has_copy = [&](const Partition& partition) {
-      return FindCopy(partition, node.id()) != nullptr;
-    };
     // A voter stays until it has been replaced, so that candidates still know its address.
     if (node.assignment() != Node::REMOVING || node.id() == state.master_id() ||
         (!node.is_down() && std::ranges::count(state.voter_ids(), node.id()) != 0) ||
         std::ranges::count(state.home_leaf_ids(), node.id()) != 0 ||
-        std::ranges::any_of(state.partitions(), has_copy)) {
+        !copies.GetPartitions(node.id()).empty()) {
       continue;
     }
     // A new master, whose time starts at zero, does not know when the last copy has left.

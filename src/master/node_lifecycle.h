@@ -1,7 +1,10 @@
 #ifndef TWINLEAF_MASTER_NODE_LIFECYCLE_H_
 #define TWINLEAF_MASTER_NODE_LIFECYCLE_H_
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
+#include <span>
 #include <string_view>
 
 #include "base/identifiers.h"
@@ -27,9 +30,16 @@ void RegisterNode(MapEditor& editor, const topology::Node& description);
 // or stopping leaf is down from the moment at which no partition needs it.
 void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view>& failed_nodes);
 
+// By leaf, the last time at which it had a copy of a partition that needed reconciliation. No other
+// partition loses a copy.
+using CopyTimes = absl::flat_hash_map<NodeId, Duration>;
+void RecordCopyTimes(const topology::ClusterState& state,
+                     std::span<const PartitionId> partition_ids, Duration now,
+                     CopyTimes& copy_times);
+
 // Deletes the nodes that are being removed and have no copies left. With a binary log, a leaf stays
-// until the current file has begun without it. `copy_times` records when each one last had a copy.
-void DeleteRemovedNodes(MapEditor& editor, Duration now, std::map<NodeId, Duration>& copy_times);
+// until the current file has begun without it.
+void DeleteRemovedNodes(MapEditor& editor, Duration now, CopyTimes& copy_times);
 
 }  // namespace twinleaf::master
 

@@ -65,6 +65,10 @@ void PairUnpairedMembers(MapEditor& editor, std::vector<Node*> leaves) {
 
 // Splits the pairs that were formed within one failure domain before another was available.
 void SeparatePartners(MapEditor& editor, const std::vector<Node*>& members) {
+  const auto is_in_first_domain = [&](const Node* leaf) {
+    return leaf->failure_domain() == members.front()->failure_domain();
+  };
+  if (std::ranges::all_of(members, is_in_first_domain)) return;
   for (Node* leaf : members) {
     Node* partner = editor.FindNode(leaf->partner_id());
     const std::string& domain = leaf->failure_domain();
@@ -188,36 +192,22 @@ bool ReplaceWithSpare(MapEditor& editor, Node& leaf) {
   return true;
 }
 
-std::map<NodeId, NodeId> FindActingPartners(const ClusterState& state) {
-  std::map<NodeId, NodeId> partner_ids;
-  // By unpaired leaf and other leaf, the partitions that they share.
-  std::map<NodeId, std::map<NodeId, int>> shared_counts;
-  for (const Node& node : state.nodes()) {
-    if (node.partner_id() != 0) {
-      partner_ids[node.id()] = node.partner_id();
-    } else if (node.role() == Node::LEAF && node.assignment() != Node::SPARE &&
-               node.assignment() != Node::WITNESS) {
-      shared_counts.try_emplace(node.id());
-    }
+NodeId FindActingPartner(const ClusterState& state, CopyIndex& copies, const Node& node) {
+  if (node.partner_id() != 0 || node.role() != Node::LEAF || node.assignment() == Node::SPARE ||
+      node.assignment() == Node::WITNESS) {
+    return node.partner_id();
   }
-  if (shared_counts.empty()) return partner_ids;
-  for (const topology::Partition& partition : state.partitions()) {
+  std::map<NodeId, int> shared_counts;
+  for (const topology::Partition& partition : copies.GetPartitions(node.id())) {
     for (const topology::Copy& copy : partition.copies()) {
-      const auto counts = shared_counts.find(copy.node_id());
-      if (counts == shared_counts.end()) continue;
-      for (const topology::Copy& other : partition.copies()) {
-        if (&other != &copy && IsCopyAvailable(other, topology::MakeLeafLookup(state))) {
-          ++counts->second[other.node_id()];
-        }
+      if (copy.node_id() != node.id() && IsCopyAvailable(copy, topology::MakeLeafLookup(state))) {
+        ++shared_counts[copy.node_id()];
       }
     }
   }
-  for (const auto& [leaf_id, counts] : shared_counts) {
-    if (counts.empty()) continue;
-    partner_ids[leaf_id] =
-        std::ranges::max_element(counts, {}, &std::map<NodeId, int>::value_type::second)->first;
-  }
-  return partner_ids;
+  if (shared_counts.empty()) return 0;
+  return std::ranges::max_element(shared_counts, {}, &std::map<NodeId, int>::value_type::second)
+      ->first;
 }
 
 void Rebalance(MapEditor& editor) {

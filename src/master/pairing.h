@@ -1,8 +1,7 @@
 #ifndef TWINLEAF_MASTER_PAIRING_H_
 #define TWINLEAF_MASTER_PAIRING_H_
 
-#include <map>
-
+#include "master/copy_index.h"
 #include "master/map_editor.h"
 
 // Decides which leaves are partners and where each partition is at home. It moves no copy.
@@ -18,10 +17,11 @@ void ArrangePairs(MapEditor& editor, bool are_joins_paused);
 // Returns false if there is no replacement, or if the partner of `leaf` is down too.
 bool ReplaceWithSpare(MapEditor& editor, topology::Node& leaf);
 
-// By leaf, the leaf with which the failure rules compare it. That is its partner. For an unpaired
-// leaf that still has copies, as during its removal, it is the one that is in sync for most of
-// them.
-std::map<NodeId, NodeId> FindActingPartners(const topology::ClusterState& state);
+// Returns the leaf with which the failure rules compare `node`, or zero. That is its partner. For
+// an unpaired leaf that still has copies, as during its removal, it is the one that is in sync for
+// most of them.
+NodeId FindActingPartner(const topology::ClusterState& state, CopyIndex& copies,
+                         const topology::Node& node);
 
 // Applies topology::PlanRebalance().
 void Rebalance(MapEditor& editor);

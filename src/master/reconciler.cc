@@ -22,27 +22,24 @@ constexpr int kMaxRebuildsPerLeaf = 4;
 
 class Reconciler {
  public:
-  Reconciler(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
-             const std::set<NodeId>& cut_node_ids, const std::set<NodeId>& lost_node_ids)
+  Reconciler(ClusterState& state, std::span<const PartitionId> partition_ids,
+             const std::set<NodeId>& fresh_leaf_ids, const std::set<NodeId>& cut_node_ids,
+             const std::set<NodeId>& lost_node_ids)
       : state_(state),
         fresh_leaf_ids_(fresh_leaf_ids),
         cut_node_ids_(cut_node_ids),
         lost_node_ids_(lost_node_ids) {
-    for (const Node& node : state.nodes()) {
-      Leaf& leaf = leaves_[node.id()];
-      leaf.node = &node;
-      for (auto& counts : leaf.copy_counts) counts.resize(std::max(node.shard_count(), 1U));
+    leaves_.reserve(state.nodes_size());
+    for (const Node& node : state.nodes()) leaves_[node.id()].node = &node;
+    bool has_unrepaired_partition = false;
+    bool has_lost_partition = false;
+    for (const PartitionId id : partition_ids) {
+      const Partition& partition = state.partitions(static_cast<int>(id));
+      for (const Copy& copy : partition.copies()) CountRebuild(partition, copy);
+      has_unrepaired_partition |= partition.unrepaired_epoch() != 0;
+      has_lost_partition |= CountAvailableCopies(partition, *this) == 0;
     }
-    for (int id = 0; id < state.home_leaf_ids_size(); ++id) {
-      for (const Copy& copy : state.partitions(id).copies()) {
-        CountCopy(state.partitions(id), copy, state.home_leaf_ids(id));
-      }
-    }
-    const auto is_lost = [this](const Partition& partition) {
-      return CountAvailableCopies(partition, *this) == 0;
-    };
-    are_logs_needed_ = std::ranges::any_of(state.partitions(), &Partition::unrepaired_epoch) &&
-                       std::ranges::none_of(state.partitions(), is_lost);
+    are_logs_needed_ = has_unrepaired_partition && !has_lost_partition;
   }
 
   // The LeafLookup of the partition rules.
@@ -73,6 +70,7 @@ class Reconciler {
   struct Leaf {
     const Node* node = nullptr;
     // By shard, the copies that are not at home here [0] and those that are [1]. Both are balanced.
+    // Empty until the first ChooseShard().
     std::array<std::vector<int>, 2> copy_counts;
     int rebuild_count = 0;
   };
@@ -82,21 +80,39 @@ class Reconciler {
     return leaf == leaves_.end() ? nullptr : leaf->second.node;
   }
 
-  void CountCopy(const Partition& partition, const Copy& copy, NodeId home_id) {
+  void CountRebuild(const Partition& partition, const Copy& copy) {
+    if (copy.in_sync()) return;
     const auto leaf = leaves_.find(copy.node_id());
     const auto primary = leaves_.find(partition.primary_node_id());
-    if (leaf == leaves_.end() || primary == leaves_.end()) return;
-    std::vector<int>& counts = leaf->second.copy_counts[copy.node_id() == home_id ? 1 : 0];
-    ++counts[copy.shard() % counts.size()];
-    if (!copy.in_sync() && !leaf->second.node->is_down() && !primary->second.node->is_down()) {
+    if (leaf != leaves_.end() && primary != leaves_.end() && !leaf->second.node->is_down() &&
+        !primary->second.node->is_down()) {
       ++leaf->second.rebuild_count;
       ++primary->second.rebuild_count;
     }
   }
 
-  rpc::Endpoint ChooseShard(NodeId leaf_id, const Node& home) const {
-    const std::vector<int>& counts = leaves_.at(leaf_id).copy_counts[leaf_id == home.id() ? 1 : 0];
-    return {leaf_id, static_cast<ShardIndex>(std::ranges::min_element(counts) - counts.begin())};
+  void CountCopiesByShard() {
+    for (auto& [leaf_id, leaf] : leaves_) {
+      for (auto& counts : leaf.copy_counts) counts.resize(std::max(leaf.node->shard_count(), 1U));
+    }
+    for (int id = 0; id < state_.home_leaf_ids_size(); ++id) {
+      for (const Copy& copy : state_.partitions(id).copies()) {
+        const auto leaf = leaves_.find(copy.node_id());
+        if (leaf == leaves_.end()) continue;
+        std::vector<int>& counts =
+            leaf->second.copy_counts[copy.node_id() == state_.home_leaf_ids(id) ? 1 : 0];
+        ++counts[copy.shard() % counts.size()];
+      }
+    }
+  }
+
+  // Counts the new copy on the returned shard.
+  rpc::Endpoint ChooseShard(NodeId leaf_id, const Node& home) {
+    std::vector<int>& counts = leaves_.at(leaf_id).copy_counts[leaf_id == home.id() ? 1 : 0];
+    if (counts.empty()) CountCopiesByShard();
+    const auto count = std::ranges::min_element(counts);
+    ++*count;
+    return {leaf_id, static_cast<ShardIndex>(count - counts.begin())};
   }
 
   bool HasAvailableCopy(const Partition& partition, NodeId leaf_id) const {
@@ -114,7 +130,6 @@ class Reconciler {
     std::vector<rpc::Endpoint> endpoints = {ChooseShard(home.id(), home)};
     if (home.partner_id() != 0) endpoints.push_back(ChooseShard(home.partner_id(), home));
     PlacePartition(endpoints, *this, &partition);
-    for (const Copy& copy : partition.copies()) CountCopy(partition, copy, home.id());
   }
 
   void AddMissingCopies(const Node& home, Partition& partition) {
@@ -127,7 +142,7 @@ class Reconciler {
           is_source_busy || leaves_.at(leaf_id).rebuild_count >= kMaxRebuildsPerLeaf;
       if (is_busy && CountAvailableCopies(partition, *this) >= 2) continue;
       AddCopy(ChooseShard(leaf_id, home), &partition);
-      CountCopy(partition, *FindCopy(partition, leaf_id), home.id());
+      CountRebuild(partition, *FindCopy(partition, leaf_id));
     }
   }
 
@@ -189,13 +204,39 @@ class Reconciler {
 
 }  // namespace
 
-bool ReconcilePartitions(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
-                         const std::set<NodeId>& cut_node_ids,
-                         const std::set<NodeId>& lost_node_ids) {
-  Reconciler reconciler(state, fresh_leaf_ids, cut_node_ids, lost_node_ids);
-  bool has_new_move = false;
-  for (int id = 0; id < state.home_leaf_ids_size(); ++id) has_new_move |= reconciler.Reconcile(id);
-  return has_new_move;
+bool NeedsReconciliation(const ClusterState& state, PartitionId id) {
+  if (state.home_leaf_ids().empty()) return false;
+  const Partition& partition = state.partitions(static_cast<int>(id));
+  const Node* home = FindNode(state, state.home_leaf_ids(static_cast<int>(id)));
+  if (home == nullptr || home->assignment() != Node::MEMBER || home->is_stopping() ||
+      partition.primary_node_id() != home->id() || partition.candidate_node_id() != 0 ||
+      partition.unrepaired_epoch() != 0 ||
+      partition.copies_size() != (home->partner_id() == 0 ? 1 : 2)) {
+    return true;
+  }
+  return !std::ranges::all_of(partition.copies(), [&](const Copy& copy) {
+    return (copy.node_id() == home->id() || copy.node_id() == home->partner_id()) &&
+           IsCopyAvailable(copy, MakeLeafLookup(state));
+  });
+}
+
+ReconciliationResult ReconcilePartitions(ClusterState& state,
+                                         std::span<const PartitionId> partition_ids,
+                                         const std::set<NodeId>& fresh_leaf_ids,
+                                         const std::set<NodeId>& cut_node_ids,
+                                         const std::set<NodeId>& lost_node_ids) {
+  ReconciliationResult result;
+  if (partition_ids.empty() || state.home_leaf_ids().empty()) return result;
+  Reconciler reconciler(state, partition_ids, fresh_leaf_ids, cut_node_ids, lost_node_ids);
+  for (const PartitionId id : partition_ids) {
+    const Partition& partition = state.partitions(static_cast<int>(id));
+    const Epoch former_epoch = partition.epoch();
+    // Every step but the planning of a move begins an epoch.
+    const bool has_new_move = reconciler.Reconcile(static_cast<int>(id));
+    if (has_new_move || partition.epoch() != former_epoch) result.changed_ids.push_back(id);
+    result.has_new_move |= has_new_move;
+  }
+  return result;
 }
 
 }  // namespace twinleaf::master

@@ -29,17 +29,18 @@ void ReportNominations(MapEditor& editor, const Nominations& nominations,
 
 }  // namespace
 
-Nominations ListNominations(const topology::ClusterState& state) {
+Nominations ListNominations(const topology::ClusterState& state,
+                            std::span<const PartitionId> partition_ids) {
   Nominations nominations;
-  for (int id = 0; id < state.partitions_size(); ++id) {
-    const NodeId candidate_id = state.partitions(id).candidate_node_id();
+  for (const PartitionId id : partition_ids) {
+    const NodeId candidate_id = state.partitions(static_cast<int>(id)).candidate_node_id();
     if (candidate_id != 0) nominations[id] = candidate_id;
   }
   return nominations;
 }
 
-void ReportNominationChanges(MapEditor& editor, const Nominations& former_nominations) {
-  const Nominations nominations = ListNominations(editor.state());
+void ReportNominationChanges(MapEditor& editor, const Nominations& former_nominations,
+                             const Nominations& nominations) {
   ReportNominations(editor, former_nominations, nominations, "takeover_cancelled",
                     "the stale copy is no longer nominated");
   ReportNominations(editor, nominations, former_nominations, "takeover_started",

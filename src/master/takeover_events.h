@@ -2,6 +2,7 @@
 #define TWINLEAF_MASTER_TAKEOVER_EVENTS_H_
 
 #include <map>
+#include <span>
 
 #include "base/identifiers.h"
 #include "master/map_editor.h"
@@ -11,11 +12,14 @@ namespace twinleaf::master {
 // By partition, the stale copy that is nominated to take over.
 using Nominations = std::map<PartitionId, NodeId>;
 
-Nominations ListNominations(const topology::ClusterState& state);
+// Visits only `partition_ids`.
+Nominations ListNominations(const topology::ClusterState& state,
+                            std::span<const PartitionId> partition_ids);
 
 // Adds the events "takeover_started" and "takeover_cancelled", one for each candidate, for the
-// differences between `former_nominations` and the edited map.
-void ReportNominationChanges(MapEditor& editor, const Nominations& former_nominations);
+// differences between `former_nominations` and `nominations`, which are those of the edited map.
+void ReportNominationChanges(MapEditor& editor, const Nominations& former_nominations,
+                             const Nominations& nominations);
 
 }  // namespace twinleaf::master
 

@@ -152,7 +152,9 @@ class Agent final : public ControlAgent {
     link_.HandleTick(CreateHeartbeat());
     host_.HandleTick();
     epoch_poller_.HandleTick();
-    if (description_.role() == Node::AGGREGATOR) map_refresher_.HandleTick();
+    if (description_.role() == Node::AGGREGATOR) {
+      map_refresher_.HandleTick(distributor_.map()->state().nodes_size());
+    }
     stop_sequence_.HandleTick();
   }
 

@@ -6,17 +6,25 @@
 #include "membership/messages.h"
 
 namespace twinleaf::membership {
+namespace {
+
+// All nodes can start at once, and an answer has every partition. So the period of the queries
+// grows by one tick for this many nodes.
+constexpr uint64_t kNodeCountPerQueryTick = 40;
+
+}  // namespace
 
 void EpochPoller::QueryEpochs(Callback callback) {
   callbacks_.push_back(std::move(callback));
-  if (callbacks_.size() == 1) SendQueries();
+  if (callbacks_.size() == 1) SendQueriesIfDue();
 }
 
 void EpochPoller::HandleTick() {
   if (callbacks_.empty()) return;
   const topology::ClusterMap& map = *distributor_->map();
   if (!map.HasBoot(transport_->GetLocalEndpoint().node_id, transport_->GetBootId())) {
-    return SendQueries();
+    ++tick_count_;
+    return SendQueriesIfDue();
   }
   for (PartitionId id = 0; id < map.partition_count(); ++id) {
     MergeEpoch(id, map.GetPartition(id).epoch());
@@ -24,9 +32,11 @@ void EpochPoller::HandleTick() {
   FinishPoll();
 }
 
-void EpochPoller::SendQueries() {
-  std::set<NodeId> voter_ids = consensus::GetAllVoters(newest_value_);
+void EpochPoller::SendQueriesIfDue() {
   const topology::ClusterState& state = distributor_->map()->state();
+  const uint64_t period = 1 + state.nodes_size() / kNodeCountPerQueryTick;
+  if (tick_count_ % period != transport_->GetBootId() % period) return;
+  std::set<NodeId> voter_ids = consensus::GetAllVoters(newest_value_);
   voter_ids.insert(state.voter_ids().begin(), state.voter_ids().end());
   MembershipMessage message;
   message.set_epoch_query(true);

@@ -29,13 +29,14 @@ class EpochPoller {
   void HandleReply(NodeId node_id, const EpochReply& reply);
 
  private:
-  void SendQueries();
+  void SendQueriesIfDue();
   void MergeEpoch(PartitionId id, Epoch epoch);
   void FinishPoll();
 
   rpc::Transport* transport_;
   MapDistributor* distributor_;
   std::vector<Callback> callbacks_;  // Not empty during a poll.
+  uint64_t tick_count_ = 0;
   consensus::Votes votes_;
   consensus::Value newest_value_;
   std::vector<Epoch> epochs_;

@@ -28,6 +28,9 @@ constexpr Duration kFetchTimeout = std::chrono::milliseconds(200);
 // versions is written once.
 constexpr Duration kSaveDelay = std::chrono::seconds(1);
 constexpr size_t kMaxHistorySize = size_t{256} << 10;
+// The last versions can take more, so that one which changes all partitions does not evict itself.
+constexpr size_t kRecentVersionCount = 16;
+constexpr size_t kMaxRecentHistorySize = size_t{4} << 20;
 // Leaves save the versions that do not concern them at a rate that is constant for the cluster.
 constexpr Duration kSaveDelayPerNode = std::chrono::milliseconds(50);
 constexpr size_t kMinCompressedSize = size_t{16} << 10;
@@ -67,10 +70,14 @@ MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transpor
       map_writer_(environment, files.map_path,
                   [this] { return std::shared_ptr<const ClusterState>(map_, &map_->state()); }) {}
 
-void MapDistributor::Publish(const ClusterState& state) {
+void MapDistributor::Publish(const ClusterState& state, std::span<const PartitionId> changed_ids) {
   if (state.version() <= map_->version() || !RequireSameHistory(state)) return;
   MembershipMessage message;
-  const topology::MapDelta delta = ComputeDelta(map_->state(), state);
+  const bool has_previous_version =
+      map_->version() + 1 == state.version() && GetTermId(map_->state()) == GetTermId(state);
+  const topology::MapDelta delta = has_previous_version
+                                       ? ComputeDelta(map_->state(), state, changed_ids)
+                                       : ComputeDelta(map_->state(), state);
   message.mutable_map_update()->add_deltas(delta.SerializeAsString());
   AddToHistory(map_->version(), message.map_update().deltas(0));
   CompressIfLarge(*message.mutable_map_update());
@@ -81,9 +88,10 @@ void MapDistributor::Publish(const ClusterState& state) {
   }
   // Adopting first gives the transport the addresses of new nodes.
   Adopt(map != nullptr ? std::move(map) : std::make_shared<topology::ClusterMap>(state));
+  const std::string bytes = message.SerializeAsString();
   for (const topology::Node& node : map_->state().nodes()) {
     if (node.is_down() || node.id() == identity_.node_id()) continue;
-    SendMessage(*transport_, node.id(), message);
+    transport_->SendBytes({node.id(), kControlShard}, rpc::Service::kMembership, bytes);
   }
 }
 
@@ -210,7 +218,8 @@ bool MapDistributor::RequireSameHistory(const ClusterState& state) const {
 void MapDistributor::AddToHistory(uint64_t base_version, std::string delta) {
   history_size_ += delta.size();
   history_.push_back({base_version, std::move(delta)});
-  while (history_size_ > kMaxHistorySize) {
+  while (history_size_ >
+         (history_.size() > kRecentVersionCount ? kMaxHistorySize : kMaxRecentHistorySize)) {
     history_size_ -= history_.front().delta.size();
     history_.pop_front();
   }

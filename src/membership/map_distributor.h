@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <span>
 #include <string>
 
 #include "base/identifiers.h"
@@ -33,7 +34,8 @@ class MapDistributor {
   ClusterVersion cluster_version() const { return cluster_version_; }
 
   // Adopts a version that this node has committed as master, and sends it to all nodes that are up.
-  void Publish(const topology::ClusterState& state);
+  // `changed_ids` are the partitions that differ from the previous version of the same term.
+  void Publish(const topology::ClusterState& state, std::span<const PartitionId> changed_ids);
 
   // Fetches `version` from `node_id`, which has it, if it is newer than map().
   void FetchVersion(NodeId node_id, uint64_t version);

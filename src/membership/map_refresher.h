@@ -16,8 +16,8 @@ class MapRefresher {
   MapRefresher(const MasterLink* link, VersionPoller* poller, StatusCollector* collector)
       : link_(link), poller_(poller), collector_(collector) {}
 
-  // Call it once in each heartbeat period.
-  void HandleTick();
+  // Call it once in each heartbeat period, with the number of nodes in the map.
+  void HandleTick(int node_count);
 
  private:
   const MasterLink* link_;

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
+#include <chrono>
 #include <utility>
 
 #include "base/errors.h"
@@ -18,8 +20,16 @@ using consensus::ElectionMode;
 using topology::ClusterState;
 using topology::Node;
 
-// Each candidate waits one tick for every aggregator that precedes it, up to this many.
-constexpr int kMaxCandidateRank = 5;
+// The preferred candidates stand one tick after another. After them, the number of candidates
+// doubles in each wave.
+constexpr int kPreferredCandidateCount = 5;
+constexpr int kWaveTickCount = 2;
+constexpr int kMaxBackoffTickCount = 20;
+// If more terms than this begin within the window, the masters are late because of the load, and
+// each further term delays the candidates.
+constexpr int kToleratedTermCount = 2;
+constexpr Duration kTermWindow = std::chrono::seconds(10);
+constexpr int kTickCountPerExcessTerm = 10;
 // No other voter can tell a sole voter that its disk is from before the cluster grew, so it gives
 // the nodes that it knows this long to show it a newer map.
 constexpr int kSoleVoterTickCount = 3;
@@ -54,15 +64,23 @@ void MasterHost::HandleTick() {
     candidacy_tick_count_ = 0;
     return;
   }
-  if (candidacy_tick_count_++ < GetCandidacyDelay()) return;
-  StartElection(ElectionMode::kAutomatic, [](const Status& status) {
-    if (!status.ok()) spdlog::debug("the election failed: {}", GetMessage(status));
-  });
+  const int rank = GetCandidateRank();
+  if (candidacy_tick_count_++ < GetCandidacyDelay(rank)) return;
+  StartElection(
+      rank < kPreferredCandidateCount ? ElectionMode::kAutomatic : ElectionMode::kFallback,
+      [](const Status& status) {
+        if (!status.ok()) spdlog::debug("the election failed: {}", GetMessage(status));
+      });
 }
 
 void MasterHost::HandleMapChange() {
   const ClusterState& state = distributor_->map()->state();
   const bool is_new_term = std::exchange(term_, state.term()) != state.term();
+  if (is_new_term) {
+    const MonotonicTime now = environment_.clock->GetMonotonicTime();
+    std::erase_if(term_times_, [now](MonotonicTime time) { return now - time > kTermWindow; });
+    term_times_.push_back(now);
+  }
   if (const consensus::Leader* leader = register_->leader()) {
     if (state.version() > leader->value().index()) {
       register_->StepDown();
@@ -103,6 +121,7 @@ void MasterHost::HandleHeartbeat(master::Requester sender, const master::Heartbe
     reply.set_median_wall_time_microseconds(median_time->time_since_epoch() /
                                             std::chrono::microseconds(1));
   }
+  reply.set_has_master(link_->HasMaster());
   if (master_) master_->HandleHeartbeat(sender, heartbeat, reply);
   master::SendMessage(*transport_, sender.node_id, message);
 }
@@ -183,7 +202,9 @@ void MasterHost::HandleLeadershipChange() {
   }
   master_ = std::make_unique<master::Master>(
       environment_, transport_, leader, std::move(state), *description_,
-      [this](const ClusterState& committed) { distributor_->Publish(committed); });
+      [this](const ClusterState& committed, std::span<const PartitionId> changed_ids) {
+        distributor_->Publish(committed, changed_ids);
+      });
 }
 
 bool MasterHost::ShouldStandForElection() const {
@@ -198,14 +219,27 @@ bool MasterHost::ShouldStandForElection() const {
          (link_->IsMasterLost() && !state.settings().is_election_manual());
 }
 
-int MasterHost::GetCandidacyDelay() const {
+int MasterHost::GetCandidateRank() const {
+  if (distributor_->map()->state().master_id() == description_->id()) return 0;
+  const std::vector<NodeId> successor_ids = GetSuccessors();
+  return static_cast<int>(std::ranges::find(successor_ids, description_->id()) -
+                          successor_ids.begin());
+}
+
+int MasterHost::GetCandidacyDelay(int rank) const {
   const ClusterState& state = distributor_->map()->state();
   if (FindNode(state, description_->id()) == nullptr) return kReplacementTickCount;
   if (state.voter_ids_size() == 1) return kSoleVoterTickCount;
   if (state.master_id() == description_->id()) return 0;
-  const std::vector<NodeId> successor_ids = GetSuccessors();
-  const auto rank = std::ranges::find(successor_ids, description_->id()) - successor_ids.begin();
-  return std::min(static_cast<int>(rank), kMaxCandidateRank);
+  int delay = std::min(rank, kPreferredCandidateCount);
+  delay += kWaveTickCount * static_cast<int>(std::bit_width(static_cast<unsigned>(rank - delay)));
+  if (!link_->has_link_failed()) {
+    const MonotonicTime now = environment_.clock->GetMonotonicTime();
+    const auto term_count = static_cast<int>(std::ranges::count_if(
+        term_times_, [now](MonotonicTime time) { return now - time <= kTermWindow; }));
+    delay += kTickCountPerExcessTerm * std::max(term_count - kToleratedTermCount, 0);
+  }
+  return std::min(delay, kMaxBackoffTickCount);
 }
 
 void MasterHost::StartElection(ElectionMode mode, StatusCallback callback) {

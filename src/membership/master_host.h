@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -52,8 +53,10 @@ class MasterHost {
  private:
   void HandleLeadershipChange();
   bool ShouldStandForElection() const;
+  // Returns how many aggregators are preferred to this one.
+  int GetCandidateRank() const;
   // In ticks.
-  int GetCandidacyDelay() const;
+  int GetCandidacyDelay(int rank) const;
   void StartElection(consensus::ElectionMode mode, StatusCallback callback);
   std::vector<NodeId> GetSuccessors() const;
   void OfferMasterRole();
@@ -73,6 +76,8 @@ class MasterHost {
   // The ticks for which the node has had a reason to stand for election.
   int candidacy_tick_count_ = 0;
   uint64_t term_ = 0;
+  // When this node learned of the most recent terms.
+  std::vector<MonotonicTime> term_times_;
 };
 
 }  // namespace twinleaf::membership

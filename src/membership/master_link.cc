@@ -23,6 +23,18 @@ constexpr int kMasterLostTickCount = 8;
 constexpr int kUnsentRequestTickCount = 3;
 constexpr int kSentRequestTickCount = 100;
 constexpr int kWideSearchPeriod = 5;
+// A relay that knows of no master is asked at the period of the wide search, and replaced after
+// this time. One that does not answer is replaced after kMaxUnansweredRelayCount heartbeats.
+constexpr int kRelayTickCount = 20;
+constexpr int kMaxUnansweredRelayCount = 3;
+// An election normally ends within this time, before which no voter is a relay.
+constexpr int kElectionTickCount = 30;
+
+// In a cluster with more nodes, a search at the voters would delay the quorum that it waits for.
+constexpr int kMaxDirectSearchNodeCount = 16;
+// A late master must not get the handshakes of all nodes at once. So each node waits for a random
+// time before it reconnects, whose mean is one tick for this many nodes.
+constexpr int kNodeCountPerReconnectTick = 50;
 
 }  // namespace
 
@@ -40,6 +52,8 @@ void MasterLink::HandleTick(const master::Heartbeat& heartbeat) {
   SendHeartbeat(heartbeat);
   if (!has_answered_ || has_link_failed_ || silent_tick_count_ > kSearchTickCount) {
     SearchForMaster(heartbeat);
+  } else {
+    relay_ = {};
   }
   ++tick_count_;
   for (auto& [id, request] : requests_) ++request.tick_count;
@@ -62,6 +76,10 @@ void MasterLink::HandleHeartbeatReply(NodeId sender_id, const master::HeartbeatR
   unanswered_counts_.erase(sender_id);
   if (sender_id != transport_->GetLocalEndpoint().node_id) answer_tick_ = tick_count_;
   distributor_->FetchVersion(sender_id, reply.map_version());
+  if (sender_id == relay_.node_id) {
+    relay_.has_master = reply.has_master();
+    if (relay_.has_master) relay_.idle_tick_count = 0;
+  }
   if (sender_id != master_id_ || !reply.is_master()) return;
   silent_tick_count_ = 0;
   has_answered_ = true;
@@ -124,7 +142,10 @@ void MasterLink::HandleChangeReply(NodeId sender_id, const master::ChangeReply& 
 }
 
 void MasterLink::HandleLinkFailure(NodeId node_id) {
-  if (node_id == master_id_) has_link_failed_ = true;
+  if (node_id == master_id_ && !std::exchange(is_closing_master_link_, false)) {
+    has_link_failed_ = true;
+  }
+  if (node_id == relay_.node_id) relay_ = {};
   for (auto& [id, request] : requests_) {
     if (request.receiver_id == node_id && !request.result) {
       request.tick_count = kSentRequestTickCount;
@@ -142,7 +163,7 @@ bool MasterLink::HandleMapChange() {
     clock_monitor_.Reset();
     silent_tick_count_ = 0;
     has_answered_ = false;
-    has_link_failed_ = false;
+    has_link_failed_ = is_closing_master_link_ = false;
   }
   AdvanceRequests();
   return is_new_master;
@@ -163,8 +184,16 @@ bool MasterLink::IsMasterExpected() const {
 }
 
 void MasterLink::SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartbeat) {
-  if (++unanswered_counts_[node_id] % kReconnectTickCount == 0) {
-    transport_->CloseLink({node_id, kControlShard});
+  int& unanswered_count = unanswered_counts_[node_id];
+  if (++unanswered_count % kReconnectTickCount == 0) {
+    const int mean_tick_count =
+        1 + distributor_->map()->state().nodes_size() / kNodeCountPerReconnectTick;
+    if (mean_tick_count > 1 && (*environment_.random)() % mean_tick_count != 0) {
+      --unanswered_count;
+    } else {
+      is_closing_master_link_ |= node_id == master_id_ && !has_link_failed_;
+      transport_->CloseLink({node_id, kControlShard});
+    }
   }
   master::MasterMessage message;
   *message.mutable_heartbeat() = heartbeat;
@@ -203,6 +232,7 @@ void MasterLink::SearchForMaster(const master::Heartbeat& heartbeat) {
   const topology::ClusterState& state = distributor_->map()->state();
   const bool is_wide = tick_count_ % kWideSearchPeriod == 0;
   DialJoinAddresses(heartbeat, is_wide);
+  if (state.nodes_size() > kMaxDirectSearchNodeCount) return AskRelay(heartbeat);
   // Voters are the first to learn of a master. Aggregators are asked in case the voters have
   // changed, and no others, which would open a link between any two nodes.
   std::vector<NodeId> node_ids(state.voter_ids().begin(), state.voter_ids().end());
@@ -213,6 +243,39 @@ void MasterLink::SearchForMaster(const master::Heartbeat& heartbeat) {
   std::erase(node_ids, transport_->GetLocalEndpoint().node_id);
   if (node_ids.empty()) return;
   SendHeartbeatTo(node_ids[(*environment_.random)() % node_ids.size()], heartbeat);
+}
+
+// A new master sends its map to all nodes that are up, so only a node that it does not reach, or
+// that has just started, depends on a relay.
+void MasterLink::AskRelay(const master::Heartbeat& heartbeat) {
+  if (silent_tick_count_ <= kSearchTickCount && tick_count_ > kSearchTickCount) return;
+  if (relay_.node_id == 0 || ++relay_.idle_tick_count >= kRelayTickCount ||
+      unanswered_counts_[relay_.node_id] >= kMaxUnansweredRelayCount) {
+    relay_ = {.node_id = ChooseRelay()};
+    if (relay_.node_id == 0) return;
+    unanswered_counts_.erase(relay_.node_id);
+  }
+  if (relay_.has_master || unanswered_counts_[relay_.node_id] > 0 ||
+      relay_.idle_tick_count % kWideSearchPeriod == 0) {
+    SendHeartbeatTo(relay_.node_id, heartbeat);
+  }
+}
+
+// Returns a random node, so that each node is the relay of about one other, or zero.
+NodeId MasterLink::ChooseRelay() {
+  constexpr int kMaxAttemptCount = 8;
+  const topology::ClusterState& state = distributor_->map()->state();
+  const bool is_election_likely = silent_tick_count_ < kElectionTickCount;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const topology::Node& node =
+        state.nodes(static_cast<int>((*environment_.random)() % state.nodes_size()));
+    if (node.id() == master_id_ || node.id() == transport_->GetLocalEndpoint().node_id) continue;
+    if (!is_election_likely ||
+        (!node.is_down() && std::ranges::count(state.voter_ids(), node.id()) == 0)) {
+      return node.id();
+    }
+  }
+  return 0;
 }
 
 void MasterLink::AdvanceRequests() {

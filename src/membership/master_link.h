@@ -49,6 +49,9 @@ class MasterLink {
   // Returns whether the master has been silent for long enough to be replaced.
   bool IsMasterLost() const;
 
+  // Whether a link to the master has failed since its last answer, unless this node has closed it.
+  bool has_link_failed() const { return has_link_failed_; }
+
   // As ControlClient::GetConfirmationTime().
   MonotonicTime confirmation_time() const { return confirmation_time_; }
   // The time that the master last reported, unless no clock but this node's has contributed to it.
@@ -78,6 +81,8 @@ class MasterLink {
   void SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartbeat);
   void DialJoinAddresses(const master::Heartbeat& heartbeat, bool is_wide);
   void SearchForMaster(const master::Heartbeat& heartbeat);
+  void AskRelay(const master::Heartbeat& heartbeat);
+  NodeId ChooseRelay();
   // Sends, completes or fails each request, as far as that is possible now.
   void AdvanceRequests();
   std::optional<Status> AdvanceRequest(Request& request);
@@ -98,6 +103,15 @@ class MasterLink {
   bool has_link_failed_ = false;
   // By node, the heartbeats since its last answer.
   std::map<NodeId, int> unanswered_counts_;
+  bool is_closing_master_link_ = false;
+  // In a large cluster, the one node that the search asks.
+  struct Relay {
+    NodeId node_id = 0;
+    // Since its choice, or since it last reported a master.
+    int idle_tick_count = 0;
+    bool has_master = false;
+  };
+  Relay relay_;
   const MonotonicTime boot_time_ = environment_.clock->GetMonotonicTime();
   ClockMonitor clock_monitor_;
   std::optional<RemoteClockReading> remote_clock_;

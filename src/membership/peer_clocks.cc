@@ -70,7 +70,7 @@ void PeerClocks::UpdateMedian(const topology::ClusterMap& map, MonotonicTime now
   median_.reset();
   middle_readings_.reset();
   const topology::Node* local_node = map.FindNode(local_id_);
-  if (local_node == nullptr) return;
+  if (local_node == nullptr || readings_.empty()) return;
   const bool has_one_domain = HasOneFailureDomain(map);
   std::vector<WallTime> times;
   std::map<std::string_view, std::vector<WallTime>> times_by_domain;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <numeric>
 #include <string>
 #include <utility>
 #include <vector>
@@ -135,6 +136,13 @@ void AddCatalogChanges(const CatalogState& base, const CatalogState& target, Map
 }  // namespace
 
 MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target) {
+  std::vector<PartitionId> partition_ids(target.partitions_size());
+  std::iota(partition_ids.begin(), partition_ids.end(), 0);
+  return ComputeDelta(base, target, partition_ids);
+}
+
+MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target,
+                      std::span<const PartitionId> partition_ids) {
   MapDelta delta;
   delta.set_base_version(base.version());
   delta.set_base_term_id(GetTermId(base));
@@ -149,7 +157,8 @@ MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target) {
   }
   std::string base_bytes;
   std::string target_bytes;
-  for (int id = 0; id < target.partitions_size(); ++id) {
+  for (const PartitionId partition_id : partition_ids) {
+    const auto id = static_cast<int>(partition_id);
     base.partitions(id).SerializeToString(&base_bytes);
     target.partitions(id).SerializeToString(&target_bytes);
     if (base_bytes == target_bytes) continue;

@@ -54,6 +54,13 @@ std::vector<NodeId> ChooseWitnesses(const ClusterState& state, NodeId leaf_id,
     candidates.push_back({cost, &node});
   }
 
+  // After the loss of a whole failure domain, the few other nodes would witness all solo leaves.
+  const auto solo_count = std::ranges::count_if(
+      candidates, [](const Candidate& candidate) { return candidate.cost.is_partner_down; });
+  if (2 * solo_count > std::ssize(candidates)) {
+    for (Candidate& candidate : candidates) candidate.cost.is_partner_down = false;
+  }
+
   std::vector<NodeId> witness_ids;
   while (witness_ids.size() < kWitnessCount && !candidates.empty()) {
     const auto best = std::ranges::min_element(candidates, {}, &Candidate::cost);

@@ -1,3 +1,4 @@
+#include <numeric>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,12 @@ using topology::ClusterState;
 
 constexpr int kLeafCount = 4;
 
+void ReconcileAllPartitions(ClusterState& state) {
+  std::vector<PartitionId> ids(state.partitions_size());
+  std::iota(ids.begin(), ids.end(), 0);
+  master::ReconcilePartitions(state, ids, {}, {}, {});
+}
+
 // Returns a map with two pairs, and one partition on each leaf.
 ClusterState MakeBaseState() {
   ClusterState state;
@@ -30,7 +37,7 @@ ClusterState MakeBaseState() {
     state.add_partitions();
     state.add_home_leaf_ids(id);
   }
-  master::ReconcilePartitions(state, {}, {}, {});
+  ReconcileAllPartitions(state);
   return state;
 }
 
@@ -46,7 +53,7 @@ void FuzzClusterMap(std::string_view input) {
   TL_CHECK(ValidateMap(base->state(), state, 1).ok());
   PlanRebalance(state);
   CountUnsettledPartitions(state);
-  master::ReconcilePartitions(state, {}, {}, {});
+  ReconcileAllPartitions(state);
 }
 
 std::vector<std::string> MakeClusterMapSeeds() {
@@ -58,7 +65,7 @@ std::vector<std::string> MakeClusterMapSeeds() {
   for (topology::Partition& partition : *state.mutable_partitions()) {
     partition.set_is_primary_started(true);
   }
-  master::ReconcilePartitions(state, {}, {}, {});
+  ReconcileAllPartitions(state);
   return {ComputeDelta(base, state).SerializeAsString()};
 }
 

@@ -236,14 +236,16 @@ TEST_F(TransactionFailureTest, LostPairFailsOnlyStatementsThatNeedIt) {
 }
 
 TEST(TransactionSafeguardTest, CheckerDetectsRemovalOfOutcomeLookup) {
+  const auto has_expected_violation =
+      testing::Contains(testing::ContainsRegex("write [0-9]+ was|accounts sum to"));
   std::vector<std::string> violations;
-  for (uint64_t seed = 1; seed <= 50 && violations.empty(); ++seed) {
+  for (uint64_t seed = 1; seed <= 50 && !testing::Value(violations, has_expected_violation);
+       ++seed) {
     RunOptions options{.cluster = DrawClusterOptions(seed), .fault_names = {"kill", "disk-stall"}};
     options.cluster.engine.safeguards.looks_up_outcomes = false;
     violations = RunRandomizedFaults(options).violations;
   }
-  EXPECT_THAT(violations,
-              testing::Contains(testing::ContainsRegex("write [0-9]+ was|accounts sum to")));
+  EXPECT_THAT(violations, has_expected_violation);
 }
 
 // The leaf keeps its lease up to the promotion, and one aggregator still routes to it afterwards.

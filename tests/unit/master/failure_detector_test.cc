@@ -26,9 +26,38 @@ TEST(FailureDetectorTest, AnotherLeafObservesALeafWithoutItsPartner) {
     }
   }
   ASSERT_TRUE(detector.FindFailedNodes(state).empty());
-  FailureDetector::ProbeRequests requests = detector.PlanProbes(state);
+  ProbeRequests requests = detector.PlanProbes(state);
   EXPECT_EQ(requests.size(), 4);
   EXPECT_EQ(requests[kOtherLeafId].size(), 2);
+}
+
+// A new master has heard only from itself and two other nodes.
+TEST(FailureDetectorTest, SilentNodesTakeTurnsAtFewObserversAndNoneFailsUnobserved) {
+  using std::chrono::milliseconds;
+  constexpr NodeId kNodeCount = 100;
+  constexpr NodeId kObserverCount = 3;
+  topology::ClusterState state;
+  state.set_master_id(1);
+  for (NodeId id = 1; id <= kNodeCount; ++id) state.add_nodes()->set_id(id);
+  FailureDetector detector;
+  ProbeRequests requests;
+  std::set<NodeId> probed_ids;
+  for (int tick = 0; tick < 100; ++tick, detector.AdvanceTime(milliseconds(100))) {
+    for (NodeId id = 1; id <= kObserverCount; ++id) {
+      Heartbeat heartbeat;
+      EXPECT_LE(requests[id].size(), ProbePlan::kMaxTargetCount);
+      for (const NodeId target_id : requests[id]) {
+        ProbeResult& result = *heartbeat.add_probe_results();
+        result.set_node_id(target_id);
+        result.set_has_answered(true);
+        probed_ids.insert(target_id);
+      }
+      detector.RecordHeartbeat(*FindNode(state, id), 0, heartbeat);
+    }
+    ASSERT_TRUE(detector.FindFailedNodes(state).empty()) << tick;
+    requests = detector.PlanProbes(state);
+  }
+  EXPECT_EQ(probed_ids.size(), kNodeCount - kObserverCount);
 }
 
 }  // namespace

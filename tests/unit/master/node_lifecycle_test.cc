@@ -66,7 +66,8 @@ TEST(NodeRemovalTest, LeafStaysWhileTheCurrentFileOfTheBinaryLogNeedsIt) {
   *state.mutable_catalog()->mutable_entries() = change.puts();
 
   MapEditor editor(&state, WallTime());
-  std::map<NodeId, Duration> copy_times;
+  CopyTimes copy_times;
+  RecordCopyTimes(state, std::vector<PartitionId>{0}, 100s, copy_times);
   DeleteRemovedNodes(editor, 100s, copy_times);
   state.mutable_partitions(0)->clear_copies();
   DeleteRemovedNodes(editor, 120s, copy_times);
