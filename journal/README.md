@@ -36,8 +36,10 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Comparing concurrent transactions with MySQL](design/concurrency-testing.md)
 - [Concurrent increments](design/concurrent-increments.md)
 - [The rate of restoring a copy](design/copy-rate.md)
+- [One scheduler for each thread](design/cpu-scheduler.md)
 - [Deadlocks and overload](design/deadlocks-and-overload.md)
 - [Degraded nodes](design/degraded-nodes.md)
+- [Delays only near saturation](design/delays-by-utilization.md)
 - [Ranges and joins from conditions of another form](design/derived-conditions.md)
 - [Testing answers against MySQL](design/differential-testing.md)
 - [A short edit cycle, and checked documents](design/edit-cycle.md)
@@ -109,6 +111,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [One executor for the data passes of jobs](design/task-executor.md)
 - [Temporary tables are on the leaves, but not in the catalog](design/temporary-tables.md)
 - [Where the time goes at full size, in release 0.4.1](design/time-at-full-size-0.4.1.md)
+- [TLS records without libssl](design/tls-records.md)
 - [The structure of the transaction engine](design/transaction-engine-structure.md)
 - [Typed log records and close records](design/typed-log-records.md)
 - [Reads of rows that are not in memory](design/uncached-reads.md)

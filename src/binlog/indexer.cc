@@ -148,12 +148,12 @@ void Indexer::IndexStreamWithRetries(uint32_t stream_index) {
 
 Status Indexer::IndexStream(const Stream& stream) {
   io::TimeSlice time_slice;
-  const ReaderContext context{resources_, leaves_, [&] {
-                                time_slice.YieldIfExpired(scheduler_);
-                                if (assigned_indexes_.contains(stream.index())) return OkStatus();
-                                return MakeError(errors::kInterrupted,
-                                                 "The stream is no longer assigned to this thread");
-                              }};
+  const ReaderContext context{
+      resources_, leaves_, [&] {
+        time_slice.YieldIfExpired(*scheduler_.environment().clock, io::WorkClass::kStatement);
+        if (assigned_indexes_.contains(stream.index())) return OkStatus();
+        return MakeError(errors::kInterrupted, "The stream is no longer assigned to this thread");
+      }};
   TL_ASSIGN_OR_RETURN(const std::optional<FileStart> file,
                       FindFile(context, stream, UINT64_MAX, [](const FileStart&) { return true; }));
   if (!file) return MakeError(errors::kCorruption, "The index of the binary log has no file");

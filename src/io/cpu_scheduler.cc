@@ -58,20 +58,20 @@ void CpuScheduler::SubmitSlice(WorkClass work_class, Task task) {
 }
 
 void CpuScheduler::RequestTurn() {
-  if (!std::exchange(is_turn_requested_, true)) request_turn_();
+  if (std::exchange(next_turn_time_, MonotonicTime::min()) != MonotonicTime::min()) request_turn_();
 }
 
 void CpuScheduler::RunTurn(bool is_loop_idle, absl::FunctionRef<bool()> finish_unit) {
-  if (!is_turn_requested_) return;
+  if (next_turn_time_ == MonotonicTime::max()) return;
   RunUnits(is_loop_idle, finish_unit);
   for (auto& [work_class, task] : slices_after_poll_) {
     GetClass(work_class).slice_queue.Push(std::move(task));
   }
   slices_after_poll_.clear();
-  is_turn_requested_ = false;
+  next_turn_time_ = MonotonicTime::max();
   for (ClassState& state : classes_) {
     state.was_ready = !state.ready_queues.empty();
-    is_turn_requested_ |= state.was_ready;
+    if (state.was_ready) next_turn_time_ = std::min(next_turn_time_, state.resume_time);
   }
 }
 
@@ -79,7 +79,7 @@ void CpuScheduler::RunUnits(bool is_loop_idle, absl::FunctionRef<bool()> finish_
   MonotonicTime now = clock_->GetMonotonicTime();
   AddCredits(now);
   for (Duration turn_cost{}; turn_cost < kTurnDuration;) {
-    const size_t index = ChooseClass(is_loop_idle && turn_cost < kSliceDuration);
+    const size_t index = ChooseClass(now, is_loop_idle && turn_cost < kSliceDuration);
     if (index == kWorkClassCount) return;
     is_loop_idle &= index >= kForegroundClassCount;
     ClassState& state = classes_[index];
@@ -91,6 +91,9 @@ void CpuScheduler::RunUnits(bool is_loop_idle, absl::FunctionRef<bool()> finish_
     const MonotonicTime start_time = std::exchange(now, clock_->GetMonotonicTime());
     queue.HandleUnitCost(now - start_time);
     state.used_time += now - start_time;
+    if (throttle_ && index >= kForegroundClassCount) {
+      state.resume_time = now + throttle_(queue.work_class_, now, now - start_time);
+    }
     const Duration cost = std::max(now - start_time, queue.min_unit_cost_);
     queue.virtual_time_ += cost;
     // Spare time leaves no debt beyond its last unit, so a least share applies at once.
@@ -111,10 +114,10 @@ void CpuScheduler::AddCredits(MonotonicTime now) {
   }
 }
 
-size_t CpuScheduler::ChooseClass(bool has_spare_time) const {
+size_t CpuScheduler::ChooseClass(MonotonicTime now, bool has_spare_time) const {
   size_t chosen_index = kWorkClassCount;
   for (size_t i = 0; i < kWorkClassCount; ++i) {
-    if (classes_[i].ready_queues.empty()) continue;
+    if (classes_[i].ready_queues.empty() || now < classes_[i].resume_time) continue;
     if (classes_[i].credit > Duration::zero()) return i;
     if (i < kForegroundClassCount || has_spare_time) chosen_index = std::min(chosen_index, i);
   }

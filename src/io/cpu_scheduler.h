@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_IO_CPU_SCHEDULER_H_
 #define TWINLEAF_IO_CPU_SCHEDULER_H_
 
+#include <absl/functional/any_invocable.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -64,6 +65,10 @@ class CpuScheduler {
   static constexpr Duration kTurnDuration = std::chrono::milliseconds(1);
   static constexpr Duration kSliceDuration = std::chrono::microseconds(100);
 
+  // Gets each unit of long queries and background work: its class, its end and its duration.
+  // Returns for how long that class must pause.
+  using Throttle = absl::AnyInvocable<Duration(WorkClass, MonotonicTime, Duration)>;
+
   // `request_turn` runs when work arrives outside a turn.
   CpuScheduler(const Clock* clock, Task request_turn);
 
@@ -78,8 +83,10 @@ class CpuScheduler {
 
   // The remaining functions are for the loop.
 
-  // While this holds, the loop must not sleep.
-  bool has_work() const { return is_turn_requested_; }
+  void set_throttle(Throttle throttle) { throttle_ = std::move(throttle); }
+  // Returns the time until which the loop may sleep: MonotonicTime::min() if a unit is ready, and
+  // MonotonicTime::max() without work.
+  MonotonicTime next_turn_time() const { return next_turn_time_; }
   // `is_loop_idle` states that this iteration has run no other task. `finish_unit` runs the tasks
   // that a unit has deferred, and returns false if the turn must end.
   void RunTurn(bool is_loop_idle, absl::FunctionRef<bool()> finish_unit);
@@ -109,7 +116,8 @@ class CpuScheduler {
     // The time that the least share owes to the class. Negative after a unit that exceeded it.
     Duration credit{};
     Duration used_time{};
-    bool was_ready = false;  // At `credit_time_`.
+    MonotonicTime resume_time = MonotonicTime::min();  // The end of the throttle's pause.
+    bool was_ready = false;                            // At `credit_time_`.
   };
 
   ClassState& GetClass(WorkClass work_class) { return classes_[static_cast<size_t>(work_class)]; }
@@ -119,15 +127,16 @@ class CpuScheduler {
   void RequestTurn();
   void AddCredits(MonotonicTime now);
   // Returns the index of the class of the next unit, or kWorkClassCount if the turn ends.
-  size_t ChooseClass(bool has_spare_time) const;
+  size_t ChooseClass(MonotonicTime now, bool has_spare_time) const;
   void RunUnits(bool is_loop_idle, absl::FunctionRef<bool()> finish_unit);
 
   const Clock* clock_;
   Task request_turn_;
+  Throttle throttle_;
   std::array<ClassState, kWorkClassCount> classes_;
   std::vector<std::pair<WorkClass, Task>> slices_after_poll_;
   MonotonicTime credit_time_;
-  bool is_turn_requested_ = false;  // Also during a turn, and while work remains after it.
+  MonotonicTime next_turn_time_ = MonotonicTime::max();
 };
 
 }  // namespace twinleaf::io

@@ -12,6 +12,7 @@
 
 namespace twinleaf::io {
 
+class CoreBudget;
 class Runtime;
 
 // Everything outside the process that the code of one loop may use. All of it outlives that code.
@@ -28,6 +29,8 @@ struct Environment {
   WorkerPool* compute_workers = nullptr;
   // For the backup directory, whose network file system can block all of them without a limit.
   WorkerPool* backup_workers = nullptr;
+  // Limits the loops with Priority::kBackground. Null in the simulator.
+  CoreBudget* core_budget = nullptr;
 };
 
 // The threads of one node: LinuxRuntime in production, a simulated process in the simulator.

@@ -11,12 +11,14 @@ namespace twinleaf::io {
 
 class CpuScheduler;
 
-// The delay of requests that their clients would hardly notice.
+// The delay of requests that saves CPU time, and that their clients would hardly notice.
 struct DelayAllowance {
-  Duration delay{};  // The mean for each request.
+  Duration client_delay{};  // What the clients allow, as the mean for each request.
+  Duration delay{};  // The part of that which is in use. Zero while the thread has idle time.
   // The requests that arrive within `delay`. By Little's law, this many may be held back at any
-  // time, whichever they are. Zero under a light load.
+  // time, whichever they are.
   int request_count = 0;
+  bool is_saturated = false;  // The thread needs all the delay that its clients allow.
 };
 
 // When the input of a loop's present iteration has arrived.
@@ -56,9 +58,12 @@ class EventLoop {
   virtual CpuScheduler& GetScheduler() = 0;
 
   // Reports a request whose client would hardly notice if this loop polled only every `interval`.
-  // Call it for each request. From `min_requests_per_second` on, the loop may then collect events
-  // for about the mean of these intervals, but no longer than 3.5 requests take at that rate.
-  virtual void AllowPollInterval(Duration /*interval*/, int /*min_requests_per_second*/) {}
+  // Call it for each request. Near saturation, or if most senders are saturated, the loop then
+  // collects events for up to about the mean of these intervals.
+  virtual void AllowPollInterval(Duration /*interval*/, bool /*is_sender_saturated*/) {}
+
+  // Until `end_time`, the loop has no poll interval and allows no delay.
+  virtual void SuspendDelays(MonotonicTime /*end_time*/) {}
 
   // Returns the present least time between two polls. I/O, timers and the tasks of other threads
   // can wait for that long.

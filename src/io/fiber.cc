@@ -141,14 +141,23 @@ class Fiber {
     idle_fibers.pop_back();
     fiber->task_ = std::move(task);
     fiber->work_class.reset();
+    fiber->run_clock_ = nullptr;
     fiber->phase_timer = nullptr;
     fiber->JoinGroup(group);
     fiber->Resume();
   }
 
   void Suspend() {
-    if (!is_cancelled_) SwitchToResumer();
     if (is_cancelled_) throw FiberCancellation();
+    const MonotonicTime start_time = run_clock_ ? run_clock_->GetMonotonicTime() : MonotonicTime();
+    SwitchToResumer();
+    if (is_cancelled_) throw FiberCancellation();
+    if (run_clock_) run_start_time_ += run_clock_->GetMonotonicTime() - start_time;
+  }
+
+  Duration MeasureRunTime(const Clock& clock, MonotonicTime now) {
+    if (std::exchange(run_clock_, &clock) == nullptr) run_start_time_ = now;
+    return now - run_start_time_;
   }
 
   void WaitFor(FiberEvent* event) {
@@ -290,6 +299,8 @@ class Fiber {
   Fiber* previous_ = nullptr;
   Fiber* next_ = nullptr;
   FiberEvent* event_ = nullptr;
+  const Clock* run_clock_ = nullptr;  // Null unless the run time is measured.
+  MonotonicTime run_start_time_;      // Moves forward by each wait.
   bool is_running_ = false;
   bool is_cancelled_ = false;
   [[no_unique_address]] SanitizerAnnotations annotations_;
@@ -361,6 +372,10 @@ void YieldFiber(WorkClass work_class) {
 
 std::optional<WorkClass> SetFiberWorkClass(std::optional<WorkClass> work_class) {
   return std::exchange(Fiber::GetCurrent().work_class, work_class);
+}
+
+Duration MeasureFiberRunTime(const Clock& clock, MonotonicTime now) {
+  return current_fiber == nullptr ? Duration() : current_fiber->MeasureRunTime(clock, now);
 }
 
 void SleepFiber(Duration delay) {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/task.h"
+#include "io/clock.h"
 #include "io/event_loop.h"
 #include "io/work_class.h"
 
@@ -86,6 +87,10 @@ void YieldFiber(WorkClass work_class);
 // From now on, the current fiber continues after every wait as a unit of `work_class`, or without
 // the scheduler if that is empty, as a new fiber does. Returns the previous class.
 std::optional<WorkClass> SetFiberWorkClass(std::optional<WorkClass> work_class);
+
+// Returns for how long the current fiber has run, from its first call until `now`. From that call
+// on, the fiber reads `clock` whenever it waits and continues.
+Duration MeasureFiberRunTime(const Clock& clock, MonotonicTime now);
 
 // Suspends the current fiber for `delay`.
 void SleepFiber(Duration delay);

@@ -1,22 +1,19 @@
 #include "io/long_work.h"
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <utility>
 
 #include "base/interruption.h"
+#include "io/cpu_scheduler.h"
 
 namespace twinleaf::io {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kSliceDuration = 500us;
-constexpr size_t kSlicesPerIteration = 2;
-// A thread that reports share with short statements delays those by one slice at most, so reports
-// may use much of its idle time.
-constexpr QueryPacer::Options kQueryPacing{
-    .full_requests_per_second = 6000, .min_share = 0.08, .max_share = 0.8};
+constexpr Duration kForegroundSliceDuration = CpuScheduler::kTurnDuration / 2;
 constexpr Duration kInterruptCheckPeriod = 20ms;
 
 constexpr Duration kMemoryPollPeriod = 5ms;
@@ -24,32 +21,6 @@ constexpr int kProgressCheckPollCount = 1s / kMemoryPollPeriod;
 constexpr int kMaxPollCount = 30s / kMemoryPollPeriod;
 
 }  // namespace
-
-LongWorkScheduler::LongWorkScheduler(const Environment& environment)
-    : environment_(environment), query_pacer_(kQueryPacing) {}
-
-uint64_t LongWorkScheduler::GetTaskNumber() {
-  if (!std::exchange(is_task_watched_, true)) {
-    ++task_number_;
-    environment_.loop->Defer([this] { is_task_watched_ = false; });
-  }
-  return task_number_;
-}
-
-void LongWorkScheduler::Yield() {
-  FiberEvent event;
-  if (waiters_.empty()) environment_.loop->Post([this] { ResumeFibers(); });
-  waiters_.push_back(&event);
-  event.Wait();
-}
-
-void LongWorkScheduler::ResumeFibers() {
-  for (size_t i = 0; i < kSlicesPerIteration && !waiters_.empty(); ++i) {
-    waiters_.front()->Notify();
-    waiters_.pop_front();
-  }
-  if (!waiters_.empty()) environment_.loop->Post([this] { ResumeFibers(); });
-}
 
 Status LongWorkScheduler::RunStep(std::string_view subject, size_t memory_size,
                                   absl::FunctionRef<void()> step) const {
@@ -84,25 +55,26 @@ Status LongWorkScheduler::RunInterruptibleStep(std::string_view subject, size_t 
   return *is_complete ? OkStatus() : interruption;
 }
 
-MonotonicTime TimeSlice::YieldIfExpired(LongWorkScheduler& scheduler) {
-  const MonotonicTime now = scheduler.GetTime();
-  if (!start_time_) start_time_ = now;
-  if (now - *start_time_ < kSliceDuration) return now;
-  scheduler.Yield();
-  return start_time_.emplace(scheduler.GetTime());
+MonotonicTime TimeSlice::YieldIfExpired(const Clock& clock, WorkClass long_class) {
+  const MonotonicTime now = clock.GetMonotonicTime();
+  const Duration run_time = MeasureFiberRunTime(clock, now);
+  // A longer time between two calls has probably been a wait for the disk or for a core.
+  const Duration duration = std::clamp(run_time - last_run_time_.value_or(run_time),
+                                       Duration::zero(), kForegroundSliceDuration);
+  last_run_time_ = run_time;
+  slice_duration_ += duration;
+  remaining_short_duration_ -= duration;
+  const bool is_foreground = GetClass(long_class) < WorkClass::kLongQuery;
+  if (slice_duration_ < (is_foreground ? kForegroundSliceDuration : CpuScheduler::kSliceDuration)) {
+    return now;
+  }
+  Yield(long_class);
+  return clock.GetMonotonicTime();
 }
 
-MonotonicTime TimeSlice::PaceQuery(LongWorkScheduler& scheduler) {
-  const MonotonicTime now = scheduler.GetTime();
-  if (task_number_ != scheduler.GetTaskNumber()) paced_query_.EstimateRunTime(now);
-  if (const Duration pause = paced_query_.ChoosePause(now, scheduler.query_pacer_); pause > 0us) {
-    SleepFiber(pause);
-    start_time_.reset();
-  }
-  const MonotonicTime resume_time = YieldIfExpired(scheduler);
-  paced_query_.Resume(resume_time);
-  task_number_ = scheduler.GetTaskNumber();
-  return resume_time;
+void TimeSlice::Yield(WorkClass long_class) {
+  slice_duration_ = {};
+  YieldFiber(GetClass(long_class));
 }
 
 Status WaitForMemory(std::string_view subject, size_t size, MemoryReservation& reservation) {

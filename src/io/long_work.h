@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <string_view>
 
@@ -13,21 +12,16 @@
 #include "base/time.h"
 #include "io/environment.h"
 #include "io/fiber.h"
-#include "io/query_pacer.h"
 
 namespace twinleaf::io {
 
-// Keeps the long computations of one loop's fibers from delaying its other tasks. Used only on that
+// Moves the computations of one loop's fibers that cannot yield to other threads. Used only on that
 // loop, and calls that wait must be made on a fiber. It must live until the runtime stops.
 class LongWorkScheduler {
  public:
-  explicit LongWorkScheduler(const Environment& environment);
+  explicit LongWorkScheduler(const Environment& environment) : environment_(environment) {}
   LongWorkScheduler(const LongWorkScheduler&) = delete;
   LongWorkScheduler& operator=(const LongWorkScheduler&) = delete;
-
-  // Suspends the fiber for at least one iteration. Only a few such fibers continue in one
-  // iteration, in FIFO order, so its duration does not grow with their number.
-  void Yield();
 
   // Runs `step` on a compute worker, with `memory_size` bytes reserved for `subject`, and suspends
   // the fiber meanwhile. Fails as WaitForMemory() does, and then has not run `step`.
@@ -50,35 +44,36 @@ class LongWorkScheduler {
   MonotonicTime GetTime() const { return environment_.clock->GetMonotonicTime(); }
 
  private:
-  friend class TimeSlice;
-
-  void ResumeFibers();
-  // Returns a number that differs from all earlier results if any fiber was suspended since.
-  uint64_t GetTaskNumber();
-
   const Environment environment_;
-  std::deque<FiberEvent*> waiters_;
-  QueryPacer query_pacer_;
-  uint64_t task_number_ = 0;
-  bool is_task_watched_ = false;
 };
 
-// The share of its loop that one fiber takes at a time.
+// Divides the run time of one fiber into slices for its loop's CpuScheduler. Waits do not count.
 class TimeSlice {
  public:
-  // Yields if the slice, which starts with the first call, has expired. Returns the present time.
-  MonotonicTime YieldIfExpired(LongWorkScheduler& scheduler);
-  // The same for a query, which also pauses as its QueryPacer demands.
-  MonotonicTime PaceQuery(LongWorkScheduler& scheduler);
-  // Reports the end of a statement to that pacer.
-  void EndStatement(LongWorkScheduler& scheduler) const {
-    if (!paced_query_.IsLong()) scheduler.query_pacer_.CountShortRequests(1);
-  }
+  // A query is long once it has run for this time.
+  static constexpr Duration kMaxShortQueryDuration = std::chrono::milliseconds(2);
+
+  TimeSlice() = default;
+  // For one of `part_count` parts of a query, which divide kMaxShortQueryDuration.
+  explicit TimeSlice(uint32_t part_count)
+      : remaining_short_duration_(kMaxShortQueryDuration / part_count) {}
+
+  // Yields if the slice, which starts with the first call, has expired. The work continues as
+  // WorkClass::kStatement while it is short, and then as `long_class`. Returns the present time.
+  MonotonicTime YieldIfExpired(const Clock& clock, WorkClass long_class);
+  // Ends the slice in the same way, however long it has been.
+  void Yield(WorkClass long_class);
+
+  bool is_long() const { return remaining_short_duration_ <= Duration::zero(); }
 
  private:
-  std::optional<MonotonicTime> start_time_;
-  PacedQuery paced_query_;
-  uint64_t task_number_ = 0;  // At the last PaceQuery().
+  WorkClass GetClass(WorkClass long_class) const {
+    return is_long() ? long_class : WorkClass::kStatement;
+  }
+
+  std::optional<Duration> last_run_time_;
+  Duration slice_duration_{};
+  Duration remaining_short_duration_ = kMaxShortQueryDuration;
 };
 
 // Resizes `reservation`, and suspends the fiber while the budget lacks the room. Returns

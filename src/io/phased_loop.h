@@ -37,8 +37,10 @@ class PhasedLoop : public EventLoop {
     is_iteration_unfinished_ = false;
   }
 
+  // See CpuScheduler::next_turn_time().
+  MonotonicTime GetNextTurnTime() const { return cpu_scheduler_.next_turn_time(); }
   // While this holds after FinishIteration(), the next iteration must follow at once.
-  bool HasScheduledWork() const { return cpu_scheduler_.has_work(); }
+  bool HasScheduledWork() const { return GetNextTurnTime() == MonotonicTime::min(); }
 
   // Makes FinishIteration() run no further task, now or later.
   void AbandonIteration() { is_abandoned_ = true; }

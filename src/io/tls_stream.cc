@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "io/buffered_stream.h"
+#include "io/handshake_queue.h"
 
 namespace twinleaf::io {
 
@@ -104,7 +105,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
  public:
   TlsStream(std::shared_ptr<TlsCredentials> credentials, std::unique_ptr<Stream> stream,
             TlsContext::Role role, uint64_t key_usage_limit, EventLoop* loop,
-            TimeSlicedQueue* handshake_queue)
+            HandshakeQueue* handshake_queue)
       : BufferedStream(loop, {}),
         loop_(loop),
         handshake_queue_(handshake_queue),
@@ -192,9 +193,8 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     } else {
       handshake_input_ = input;
       stream_->SetInputPaused(true);
-      // In one FIFO queue, no handshake of a burst would finish before all had started.
-      using enum TimeSlicedQueue::Priority;
-      handshake_queue_->Push(SSL_in_before(ssl_.get()) ? kMedium : kHigh,
+      using enum HandshakeQueue::Step;
+      handshake_queue_->Push(SSL_in_before(ssl_.get()) ? kFirstMessage : kLaterMessage,
                              BindWeakly<TlsStream, &TlsStream::RunHandshakeStep>());
     }
     return input.size();
@@ -250,7 +250,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   }
 
   EventLoop* loop_;
-  TimeSlicedQueue* handshake_queue_;  // Null after the handshake.
+  HandshakeQueue* handshake_queue_;  // Null after the handshake.
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<TlsCredentials> credentials_;
   std::unique_ptr<SSL, Deleter<SSL_free>> ssl_;
@@ -328,7 +328,7 @@ StatusOr<std::unique_ptr<TlsContext>> TlsContext::CreateWithSharedSecret(
 }
 
 std::unique_ptr<Stream> TlsContext::WrapStream(std::unique_ptr<Stream> stream, Role role,
-                                               EventLoop* loop, TimeSlicedQueue* handshake_queue) {
+                                               EventLoop* loop, HandshakeQueue* handshake_queue) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<TlsCredentials> credentials = credentials_;
   lock.unlock();

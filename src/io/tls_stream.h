@@ -10,10 +10,10 @@
 #include "base/status.h"
 #include "io/event_loop.h"
 #include "io/network.h"
-#include "io/time_sliced_queue.h"
 
 namespace twinleaf::io {
 
+class HandshakeQueue;
 struct TlsCredentials;
 
 // The credentials of TLS connections. Thread-safe; it must outlive its streams.
@@ -40,7 +40,7 @@ class TlsContext {
   // that `stream` already holds is sent in clear text first. May be called during HandleInput().
   // The steps of the handshake run in `handshake_queue`, or as their input arrives if it is null.
   std::unique_ptr<Stream> WrapStream(std::unique_ptr<Stream> stream, Role role, EventLoop* loop,
-                                     TimeSlicedQueue* handshake_queue = nullptr);
+                                     HandshakeQueue* handshake_queue = nullptr);
 
  private:
   TlsContext();

@@ -9,7 +9,7 @@
 #include "base/errors.h"
 #include "execution/fragment/leaf_program.h"
 #include "execution/write/increment_update.h"
-#include "io/query_pacer.h"
+#include "io/core_budget.h"
 #include "jobs/job_threads.h"
 #include "replication/catch_up/snapshot_budget.h"
 
@@ -42,12 +42,6 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
   TL_RETURN_IF_ERROR(OpenWitness());
   const uint32_t shard_count = agent_->GetShardCount();
   const uint32_t scan_parallelism = options.engine.scan_parallelism;
-  options.engine.query_pacer =
-      std::make_shared<io::QueryPacer>(io::QueryPacer::Options{.thread_count = shard_count,
-                                                               .full_requests_per_second = 800,
-                                                               .min_share = 0.2,
-                                                               .max_share = 2,
-                                                               .part_count = scan_parallelism});
   OpenCopyThread(options.replication);
   auto& scan_environments = options.scan_environments;
   for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
@@ -59,6 +53,8 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
     options.transport = agent_->GetMessenger().AddShard(i, options.environment);
     options.control = CreateControlClient(options.environment);
     if (i == 0) {
+      if (io::CoreBudget* budget = options.environment.core_budget)
+        budget->set_request_thread_count(shard_count);
       TL_RETURN_IF_ERROR(OpenWithdrawalRegistry(options.environment, options.transport,
                                                 /*has_coordinators=*/true));
     }

@@ -31,8 +31,11 @@ inline constexpr size_t kFrameHeaderSize = 9;
 // Every other type is a Service.
 inline constexpr uint8_t kHelloFrameType = 0xff;
 // Holds the delay that the sender's clients allow, as a varint of nanoseconds, and whether its loop
-// has a poll interval. It applies to the requests that follow on the connection.
+// is saturated. It applies to the requests that follow on the connection.
 inline constexpr uint8_t kPollIntervalFrameType = 0xfe;
+// See Transport::Expedite(). Holds whether the receiver passes it on to its replicas. Needs
+// cluster_version::kPeakLoad.
+inline constexpr uint8_t kExpediteFrameType = 0xfd;
 
 struct Frame {
   size_t GetEncodedSize() const { return kFrameHeaderSize + payload.size(); }

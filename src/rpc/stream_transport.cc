@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "rpc/messenger.h"
 
@@ -12,6 +14,9 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
 constexpr size_t kMaxPendingOutputSize = 2 * kMaxPayloadSize;
+// Covers several statements of a lock holder, with the round trips to its client.
+constexpr Duration kExpeditionDuration = std::chrono::milliseconds(20);
+constexpr Duration kExpeditionRenewalPeriod = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -25,22 +30,33 @@ class StreamTransport::Connection final : private io::StreamHandler {
     handshake_timer_.Start(kHandshakeTimeout, [this] { transport_->CloseConnection(*this); });
   }
 
-  // Tells the peer what delay this side's clients allow, and whether this side polls at intervals.
+  // Tells the peer what delay this side's clients allow, and whether this side is saturated.
   // A delay that has changed by at most a quarter is not announced again.
   void AnnounceAllowedDelay() {
-    const io::EventLoop& loop = *transport_->environment_.loop;
-    const AllowedDelay present{loop.GetDelayAllowance().delay,
-                               loop.GetPollInterval() != Duration::zero()};
-    if (present.has_poll_interval == announced_delay_.has_poll_interval &&
+    const io::DelayAllowance allowance = transport_->environment_.loop->GetDelayAllowance();
+    const AllowedDelay present{allowance.client_delay, allowance.is_saturated};
+    if (present.is_saturated == announced_delay_.is_saturated &&
         4 * std::chrono::abs(present.delay - announced_delay_.delay) <= present.delay) {
       return;
     }
     announced_delay_ = present;
     const auto encode = [&](ByteWriter& writer) {
       writer.WriteVarint(present.delay.count());
-      writer.WriteBool(present.has_poll_interval);
+      writer.WriteBool(present.is_saturated);
     };
     AppendFrame(kPollIntervalFrameType, encode, &stream->GetOutputBuffer());
+  }
+
+  void SendExpediteFrame(bool includes_replicas) {
+    const MonotonicTime now = transport_->environment_.clock->GetMonotonicTime();
+    if (now < next_expedition_time_ ||
+        transport_->GetClusterVersion() < cluster_version::kPeakLoad) {
+      return;
+    }
+    next_expedition_time_ = now + kExpeditionRenewalPeriod;
+    AppendFrame(
+        kExpediteFrameType, [&](ByteWriter& writer) { writer.WriteBool(includes_replicas); },
+        &stream->GetOutputBuffer());
   }
 
   std::unique_ptr<io::Stream> stream;
@@ -51,6 +67,8 @@ class StreamTransport::Connection final : private io::StreamHandler {
   // The node id is nonzero once the connection belongs to a link.
   Endpoint peer;
   bool is_closing = false;
+  // When the peer's last expedite frame expires.
+  MonotonicTime expedition_end_time = MonotonicTime::min();
 
  private:
   size_t HandleInput(std::string_view input) override {
@@ -77,10 +95,12 @@ class StreamTransport::Connection final : private io::StreamHandler {
       peer_delay_ = {Duration(static_cast<uint32_t>(reader.ReadVarint())), reader.ReadBool()};
       return;
     }
+    if (frame.type == kExpediteFrameType) {
+      expedition_end_time = transport_->SuspendDelays(ByteReader(frame.payload).ReadBool());
+      return;
+    }
     if (frame.type == static_cast<uint8_t>(Service::kRequest)) {
-      // A peer with a poll interval shows that the cluster is busy.
-      const int min_frames_per_second = peer_delay_.has_poll_interval ? 1750 : 3500;
-      transport_->environment_.loop->AllowPollInterval(peer_delay_.delay, min_frames_per_second);
+      transport_->environment_.loop->AllowPollInterval(peer_delay_.delay, peer_delay_.is_saturated);
     }
     transport_->Dispatch(frame.type, {peer, peer_boot_id_, frame.payload});
   }
@@ -128,10 +148,11 @@ class StreamTransport::Connection final : private io::StreamHandler {
   bool is_incompatible_ = false;
   struct AllowedDelay {
     Duration delay{};
-    bool has_poll_interval = false;
+    bool is_saturated = false;
   };
   AllowedDelay announced_delay_;
   AllowedDelay peer_delay_;
+  MonotonicTime next_expedition_time_ = MonotonicTime::min();
 };
 
 StreamTransport::StreamTransport(Messenger* messenger, ShardIndex shard,
@@ -163,6 +184,10 @@ void StreamTransport::Send(Endpoint receiver, Service service, PayloadEncoder en
       CloseLink(receiver);
     if (!link.is_failed) {
       if (service == Service::kRequest) link.connections.front()->AnnounceAllowedDelay();
+      if (service == Service::kReplication &&
+          environment_.clock->GetMonotonicTime() < replica_expedition_end_time_) {
+        link.connections.front()->SendExpediteFrame(/*includes_replicas=*/false);
+      }
       io::Stream& stream = *link.connections.front()->stream;
       if (!AppendFrame(type, encode, &stream.GetOutputBuffer()) ||
           stream.GetPendingOutputSize() > kMaxPendingOutputSize) {
@@ -209,6 +234,29 @@ size_t StreamTransport::GetPendingOutputSize(Endpoint receiver) const {
   const auto entry = links_.find(receiver);
   if (entry == links_.end() || entry->second.is_failed) return 0;
   return entry->second.connections.front()->stream->GetPendingOutputSize();
+}
+
+void StreamTransport::Expedite(Endpoint peer) {
+  const auto entry = links_.find(peer);
+  if (entry == links_.end() || entry->second.is_failed) return;
+  SuspendDelays(/*includes_replicas=*/true);
+  entry->second.connections.front()->SendExpediteFrame(/*includes_replicas=*/true);
+}
+
+bool StreamTransport::IsExpeditedBy(Endpoint peer) const {
+  const auto entry = links_.find(peer);
+  return entry != links_.end() &&
+         std::ranges::any_of(entry->second.connections, [this](const Connection* connection) {
+           return connection->expedition_end_time != MonotonicTime::min() &&
+                  environment_.clock->GetMonotonicTime() < connection->expedition_end_time;
+         });
+}
+
+MonotonicTime StreamTransport::SuspendDelays(bool includes_replicas) {
+  const MonotonicTime end_time = environment_.clock->GetMonotonicTime() + kExpeditionDuration;
+  environment_.loop->SuspendDelays(end_time);
+  if (includes_replicas) replica_expedition_end_time_ = end_time;
+  return end_time;
 }
 
 void StreamTransport::AdoptSocket(std::unique_ptr<io::Socket> socket) {

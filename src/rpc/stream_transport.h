@@ -34,6 +34,8 @@ class StreamTransport final : public Transport {
                      std::string_view payload) override;
   void CloseLink(Endpoint peer) override;
   size_t GetPendingOutputSize(Endpoint receiver) const override;
+  void Expedite(Endpoint peer) override;
+  bool IsExpeditedBy(Endpoint peer) const override;
 
   // Takes over an accepted connection whose preamble has been consumed. Thread-safe.
   void AdoptSocket(std::unique_ptr<io::Socket> socket);
@@ -75,6 +77,9 @@ class StreamTransport final : public Transport {
   // Adds `connection` to the link that `hello` names. Returns false if the connection is outdated.
   bool JoinLink(Connection& connection, const Hello& hello);
 
+  // Returns the time until which the loop's delays are suspended.
+  MonotonicTime SuspendDelays(bool includes_replicas);
+
   void CloseConnection(Connection& connection);
   void ReportFailure(Endpoint peer);
   void Dispatch(uint8_t type, const Message& message);
@@ -88,6 +93,8 @@ class StreamTransport final : public Transport {
   absl::flat_hash_map<Endpoint, PeerGeneration> peer_generations_;
   std::list<Connection> connections_;
   uint64_t last_link_id_ = 0;
+  // Until this time, each replication message also expedites its receiver.
+  MonotonicTime replica_expedition_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace twinleaf::rpc

@@ -109,6 +109,12 @@ class Transport {
   // queues more than twice kMaxPayloadSize fails.
   virtual size_t GetPendingOutputSize(Endpoint receiver) const = 0;
 
+  // For the next 15 to 20 ms, neither this shard, nor `peer`, nor a shard that gets replication
+  // messages from either delays its work to save CPU time. Does nothing without a link to `peer`.
+  virtual void Expedite(Endpoint /*peer*/) {}
+  // Returns whether a call of Expedite() by `peer` is in effect here.
+  virtual bool IsExpeditedBy(Endpoint /*peer*/) const { return false; }
+
   void SendBytes(Endpoint receiver, Service service, std::string_view payload) {
     Send(receiver, service, [payload](ByteWriter& writer) { writer.WriteRaw(payload); });
   }

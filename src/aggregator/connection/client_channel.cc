@@ -154,7 +154,7 @@ void ClientChannel::FinishExchange() {
 }
 
 void ClientChannel::StartTls(io::TlsContext& context, io::EventLoop* loop,
-                             io::TimeSlicedQueue* handshake_queue) {
+                             io::HandshakeQueue* handshake_queue) {
   // Leaves HandleInput() first, so that the stream knows how much clear text was consumed.
   SetInputPaused(true);
   io::YieldFiber();

@@ -65,7 +65,7 @@ class ClientChannel final : public io::StreamHandler {
   void FinishExchange();
 
   // Encrypts everything after the current message. Must be called on the exchange's fiber.
-  void StartTls(io::TlsContext& context, io::EventLoop* loop, io::TimeSlicedQueue* handshake_queue);
+  void StartTls(io::TlsContext& context, io::EventLoop* loop, io::HandshakeQueue* handshake_queue);
 
   // Ignores all further input. Pending output is sent when the channel is destroyed.
   void Close();

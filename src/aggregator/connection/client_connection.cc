@@ -388,11 +388,10 @@ Status ClientConnection::ReportRollback(std::string_view text) {
 void ClientConnection::RunCommand(std::string_view message) {
   // A connection of a large pool is mostly idle, so a short delay costs its client no throughput.
   constexpr int kPollIntervalsPerCommand = 20;
-  constexpr int kMinCommandsPerSecond = 3500;
   const MonotonicTime now = thread_->GetTime();
   const Duration command_period = now - std::exchange(last_command_time_, now);
   thread_->environment().loop->AllowPollInterval(command_period / kPollIntervalsPerCommand,
-                                                 kMinCommandsPerSecond);
+                                                 /*is_sender_saturated=*/false);
 
   mysql::MessageReader reader(message);
   const auto command = reader.ReadFixed<Command>();

@@ -4,15 +4,15 @@
 #include <cstddef>
 
 #include "io/fiber.h"
-#include "io/time_sliced_queue.h"
+#include "io/handshake_queue.h"
 
 namespace twinleaf::aggregator {
 
 // The fibers of one SQL thread's client commands. At the fiber limit of the process, each group has
 // its own queue, so that no command waits behind those that wait for it.
 struct CommandFibers {
-  CommandFibers(io::EventLoop* loop, const io::Clock* clock)
-      : ordinary(loop), logins(loop), lock_holders(loop), urgent(loop), handshakes(loop, clock) {}
+  explicit CommandFibers(io::EventLoop* loop)
+      : ordinary(loop), logins(loop), lock_holders(loop), urgent(loop), handshakes(loop) {}
 
   size_t size() const {
     return ordinary.size() + logins.size() + lock_holders.size() + urgent.size();
@@ -23,7 +23,7 @@ struct CommandFibers {
   io::FiberGroup lock_holders;
   io::FiberGroup urgent;  // Commands that wait for no lock, such as COMMIT, and interrupted ones.
   // The TLS handshake steps that logins wait for, and behind them the greetings of new connections.
-  io::TimeSlicedQueue handshakes;
+  io::HandshakeQueue handshakes;
 };
 
 }  // namespace twinleaf::aggregator

@@ -26,7 +26,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
               [this](const PeerRequest& request) { return HandlePeerRequest(request); }),
       tick_timer_(resources.environment.loop),
       drain_timer_(resources.environment.loop),
-      fibers_(resources.environment.loop, resources.environment.clock) {
+      fibers_(resources.environment.loop) {
   tick_timer_.StartPeriodic(std::chrono::seconds(1), [this] {
     for (const auto& [id, connection] : connections_) connection->HandleTick();
     thread_.connection_memory().UpdateReservation(fibers_.size());
@@ -48,7 +48,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
 void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limit) {
   if (fibers_.handshakes.empty()) return StartConnection(std::move(socket), exceeds_limit);
   // Before its greeting, a connection has no TLS state, and connect_timeout does not run.
-  fibers_.handshakes.Push(io::TimeSlicedQueue::Priority::kLow,
+  fibers_.handshakes.Push(io::HandshakeQueue::Step::kGreeting,
                           [this, exceeds_limit, socket = std::move(socket)]() mutable {
                             StartConnection(std::move(socket), exceeds_limit);
                           });

@@ -70,7 +70,7 @@ Status ResultWriter::AddRow(const execution::ResultRow& row) {
     // The channel takes over the reservation when it waits for the client.
     MemoryReservation memory;
     TL_RETURN_IF_ERROR(io::WaitForMemory(kRowSubject, 2 * size, memory));
-    long_work_->Yield();
+    io::YieldFiber(io::WorkClass::kStatement);
     if (size > kMaxInlineRowSize && !cursor_) return SendLargeRow(write_row, memory);
   }
   ++row_count_;

@@ -93,8 +93,9 @@ StatusOr<uint64_t> FindLastGtidNumber(bool is_purged, const Stream& stream,
   io::TimeSlice time_slice;
   const MonotonicTime deadline = GetPlanningDeadline(session);
   const ReaderContext context = MakeStatementContext(session.thread(), [&] {
-    return session.GetInterruptStatus(time_slice.YieldIfExpired(session.thread().long_work()),
-                                      deadline);
+    return session.GetInterruptStatus(
+        time_slice.YieldIfExpired(*session.thread().environment().clock, io::WorkClass::kStatement),
+        deadline);
   });
   if (!is_purged) {
     TL_ASSIGN_OR_RETURN(const FilePosition position,

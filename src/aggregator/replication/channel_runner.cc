@@ -279,7 +279,7 @@ class ChannelApplier {
     for (const binlog::SourceRowsEvent& rows : transaction.row_events) {
       if (binlog::IsSystemDatabase(rows.table->database)) continue;
       TL_RETURN_IF_ERROR(AddRows(rows));
-      time_slice_.YieldIfExpired(thread_.long_work());
+      time_slice_.YieldIfExpired(*thread_.environment().clock, io::WorkClass::kStatement);
     }
     const bool ends_batch =
         transaction.statement || batch_size_ >= kMaxBatchSize || unbatched_count_ > 0;

@@ -148,7 +148,6 @@ void Session::RecordStatement(const Status& status, const ResultWriter& result) 
 
 void Session::EndStatement(const Status& status, const ResultWriter& result) {
   RecordStatement(status, result);
-  time_slice_.EndStatement(thread_->long_work());
   row_count_ = status.ok() && !result.has_rows() ? result.affected_row_count : -1;
   found_row_count_ = result.found_row_count.value_or(found_row_count_);
   if (!status.ok()) last_error_ = status;
@@ -327,9 +326,11 @@ void Session::Interrupt() {
 }
 
 Status Session::CheckInterrupt() {
-  const MonotonicTime now = statement_class_ == StatementClass::kRead
-                                ? time_slice_.PaceQuery(thread_->long_work())
-                                : time_slice_.YieldIfExpired(thread_->long_work());
+  // Other statements may wait for the locks of a write.
+  const io::WorkClass long_class = statement_class_ == StatementClass::kRead
+                                       ? io::WorkClass::kLongQuery
+                                       : io::WorkClass::kStatement;
+  const MonotonicTime now = time_slice_.YieldIfExpired(*thread_->environment().clock, long_class);
   return GetInterruptStatus(now, deadline_);
 }
 

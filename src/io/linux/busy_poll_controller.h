@@ -10,7 +10,7 @@ namespace twinleaf::io {
 // are short, and no other thread needs its core for long. See journal/design/busy-polling.md.
 class BusyPollController {
  public:
-  // `allowed_delay` is DelayAllowance::delay, which is zero for a loop without requests.
+  // `allowed_delay` is DelayAllowance::client_delay, which is zero for a loop without requests.
   Duration ChoosePollDuration(Duration allowed_delay, MonotonicTime now) const;
 
   // Reports the time from the start of a wait, polling included, to its end.

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -9,6 +10,8 @@
 #include <thread>
 
 #include "base/check.h"
+#include "io/linux/background_affinity.h"
+#include "io/linux/core_monitor.h"
 #include "io/linux/durable_writer.h"
 
 namespace twinleaf::io {
@@ -30,9 +33,10 @@ Status EpollLoop::CheckKernelSupport() {
   return MakeSystemError(errno, "cannot use epoll_pwait2, which needs Linux 5.11 or later");
 }
 
-EpollLoop::EpollLoop(const Clock* clock)
+EpollLoop::EpollLoop(const Clock* clock, CoreMonitor* core_monitor)
     : PhasedLoop(clock),
       clock_(clock),
+      core_monitor_(core_monitor),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_up_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   TL_CHECK(epoll_.is_valid() && wake_up_event_.is_valid(), "errno is {}", errno);
@@ -115,15 +119,16 @@ DurableWriter& EpollLoop::GetDurableWriter() {
 
 // Senders find no waiter on the sockets meanwhile, which saves them the wake-up.
 void EpollLoop::WaitForPollInterval() {
-  const Duration interval = poll_controller_.interval();
+  const Duration interval = poll_controller_.GetInterval();
   if (interval == Duration::zero() || HasReadyTasks()) return;
   std::this_thread::sleep_for(poll_time_ + interval - clock_->GetMonotonicTime());
 }
 
 Duration EpollLoop::GetTimeout(MonotonicTime now) const {
-  const Duration limit = HasReadyTasks() ? Duration::zero() : kMaxSleep;
-  return timers_.empty() ? limit
-                         : std::clamp(timers_.begin()->first.first - now, Duration::zero(), limit);
+  if (HasReadyTasks()) return Duration::zero();
+  MonotonicTime deadline = std::min(GetNextTurnTime(), now + kMaxSleep);
+  if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first.first);
+  return std::max(deadline - now, Duration::zero());
 }
 
 int EpollLoop::PollBusily(std::span<epoll_event> events, MonotonicTime now, Duration timeout) {
@@ -161,7 +166,7 @@ int EpollLoop::SleepUntilEvent(std::span<epoll_event> events, MonotonicTime now)
 int EpollLoop::WaitForEvents() {
   const MonotonicTime start_time = clock_->GetMonotonicTime();
   const Duration poll_duration =
-      busy_poll_controller_.ChoosePollDuration(GetDelayAllowance().delay, start_time);
+      busy_poll_controller_.ChoosePollDuration(GetDelayAllowance().client_delay, start_time);
   if (!was_last_poll_full_) unpolled_start_time_ = poll_time_;
   std::array<epoll_event, kMaxEventsPerIteration> events;
   const int event_count = poll_duration == Duration::zero()
@@ -170,11 +175,18 @@ int EpollLoop::WaitForEvents() {
   poll_time_ = clock_->GetMonotonicTime();
   was_last_poll_full_ = event_count == kMaxEventsPerIteration;
   busy_poll_controller_.RecordWait(poll_time_ - start_time);
-  poll_controller_.AdvanceTime(poll_time_);
+  poll_controller_.AdvanceTime(poll_time_, [this] { return ReadLoad(); });
   for (int i = 0; i < event_count; ++i) {
     if (Watcher* watcher = watchers_[events[i].data.fd]) watcher->HandleEvents(events[i].events);
   }
   return event_count;
+}
+
+PollIntervalController::Load EpollLoop::ReadLoad() {
+  const ThreadTimes times = ReadThreadTimes(gettid());
+  const Duration long_work_time = GetScheduler().GetUsedTime(WorkClass::kLongQuery) +
+                                  GetScheduler().GetUsedTime(WorkClass::kBackground);
+  return {times.running + times.queued - long_work_time, core_monitor_->GetUtilization(poll_time_)};
 }
 
 void EpollLoop::RunExpiredTimers() {

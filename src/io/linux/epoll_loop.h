@@ -22,6 +22,7 @@
 
 namespace twinleaf::io {
 
+class CoreMonitor;
 class DurableWriter;
 
 // The production event loop, on edge-triggered epoll.
@@ -37,20 +38,21 @@ class EpollLoop final : public PhasedLoop {
   // Fails if the kernel or a seccomp filter refuses a system call that loops need.
   static Status CheckKernelSupport();
 
-  explicit EpollLoop(const Clock* clock);
+  EpollLoop(const Clock* clock, CoreMonitor* core_monitor);
   ~EpollLoop() override;
 
   void Post(Task task) override;
   TimerId StartTimer(Duration delay, Task task) override;
   void CancelTimer(TimerId id) override;
-  void AllowPollInterval(Duration interval, int min_requests_per_second) override {
-    poll_controller_.RecordRequest(interval, min_requests_per_second);
+  void AllowPollInterval(Duration interval, bool is_sender_saturated) override {
+    poll_controller_.RecordRequest(interval, is_sender_saturated);
   }
-  Duration GetPollInterval() const override { return poll_controller_.interval(); }
+  void SuspendDelays(MonotonicTime end_time) override { poll_controller_.SuspendDelays(end_time); }
+  Duration GetPollInterval() const override { return poll_controller_.GetInterval(); }
+  DelayAllowance GetDelayAllowance() const override { return poll_controller_.GetAllowance(); }
   PollWindow GetPollWindow(const Clock& /*clock*/) const override {
     return {poll_time_, poll_time_ - std::min(unpolled_start_time_, poll_time_)};
   }
-  DelayAllowance GetDelayAllowance() const override { return poll_controller_.allowance(); }
 
   // Runs iterations on the calling thread until RequestStop(), which is thread-safe.
   void Run();
@@ -76,10 +78,12 @@ class EpollLoop final : public PhasedLoop {
   int PollBusily(std::span<epoll_event> events, MonotonicTime now, Duration timeout);
   int SleepUntilEvent(std::span<epoll_event> events, MonotonicTime now);
   Duration GetTimeout(MonotonicTime now) const;
+  PollIntervalController::Load ReadLoad();
   void RunExpiredTimers();
   void RunPostedTasks();
 
   const Clock* clock_;
+  CoreMonitor* core_monitor_;
   FileDescriptor epoll_;
   FileDescriptor wake_up_event_;
   std::vector<Watcher*> watchers_;  // Indexed by descriptor.

@@ -28,6 +28,16 @@ constexpr size_t kMaxThreadNameSize = 15;
 constexpr int kBackgroundNiceness = 10;
 constexpr Duration kAffinityControlPeriod = std::chrono::milliseconds(250);
 
+Duration ReadCpuTime(clockid_t clock_id) {
+  timespec time{};
+  clock_gettime(clock_id, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+CoreBudget::CoreTimes ReadCoreTimes() {
+  return {ReadCoreStatistics().idle_time, ReadCpuTime(CLOCK_PROCESS_CPUTIME_ID)};
+}
+
 std::mt19937_64 CreateRandomGenerator() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
@@ -37,8 +47,9 @@ std::mt19937_64 CreateRandomGenerator() {
 }  // namespace
 
 struct LinuxRuntime::LoopThread {
-  LoopThread(const Clock* clock, NameResolver* resolver, Duration peer_timeout)
-      : loop(clock), network(&loop, resolver, peer_timeout) {}
+  LoopThread(const Clock* clock, CoreMonitor* core_monitor, NameResolver* resolver,
+             Duration peer_timeout)
+      : loop(clock, core_monitor), network(&loop, resolver, peer_timeout) {}
 
   std::string name;
   Priority priority = Priority::kNormal;
@@ -56,18 +67,29 @@ LinuxRuntime::LinuxRuntime(NetworkOptions options)
                        kMaxLongComputeTaskCount),
       backup_workers_(kMaxWorkerCount, "backup"),
       resolver_(this, std::move(options.look_up)),
-      peer_timeout_(options.peer_timeout) {}
+      peer_timeout_(options.peer_timeout),
+      core_budget_(GetAvailableCoreCount(), ReadCoreTimes) {}
 
 LinuxRuntime::~LinuxRuntime() { Stop(); }
 
 Environment LinuxRuntime::CreateLoop(std::string_view name, Priority priority) {
   Clock* clock = this;
-  LoopThread& created =
-      *loops_.emplace_back(std::make_unique<LoopThread>(clock, &resolver_, peer_timeout_));
+  LoopThread& created = *loops_.emplace_back(
+      std::make_unique<LoopThread>(clock, &core_monitor_, &resolver_, peer_timeout_));
   created.name = name.substr(0, kMaxThreadNameSize);
   created.priority = priority;
+  if (priority == Priority::kBackground) {
+    // A unit's duration includes its waits for the disk and for a core.
+    created.loop.GetScheduler().set_throttle(
+        [this, last_cpu_time = Duration()](WorkClass work_class, MonotonicTime now,
+                                           Duration duration) mutable {
+          const Duration cpu_time = ReadCpuTime(CLOCK_THREAD_CPUTIME_ID);
+          const Duration cost = cpu_time - std::exchange(last_cpu_time, cpu_time);
+          return core_budget_.ChargeTime(work_class, now, std::min(cost, duration));
+        });
+  }
   return {this,      clock,           &created.loop,     &created.network, &disk_,
-          &workers_, &created.random, &compute_workers_, &backup_workers_};
+          &workers_, &created.random, &compute_workers_, &backup_workers_, &core_budget_};
 }
 
 void LinuxRuntime::Terminate(const Status& reason) {

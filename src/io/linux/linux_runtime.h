@@ -4,7 +4,9 @@
 #include <memory>
 #include <vector>
 
+#include "io/core_budget.h"
 #include "io/environment.h"
+#include "io/linux/core_monitor.h"
 #include "io/linux/linux_disk.h"
 #include "io/linux/name_resolver.h"
 #include "io/linux/thread_pool.h"
@@ -49,6 +51,8 @@ class LinuxRuntime final : public Runtime, private Clock {
   ThreadPool backup_workers_;
   NameResolver resolver_;
   const Duration peer_timeout_;
+  CoreBudget core_budget_;
+  CoreMonitor core_monitor_{&workers_};
   std::vector<std::unique_ptr<LoopThread>> loops_;
 };
 

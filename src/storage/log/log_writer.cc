@@ -80,10 +80,13 @@ FrameNumber LogWriter::Append(const LogRecord& record, Urgency urgency) {
 }
 
 bool LogWriter::IsGroupFull() const {
-  return awaited_record_count_ >= full_group_size_ || buffer_.size() >= kFullGroupByteCount;
+  // While a group fills, half of its records wait on average.
+  return awaited_record_count_ >= 2 * environment_.loop->GetDelayAllowance().request_count ||
+         buffer_.size() >= kFullGroupByteCount;
 }
 
-MonotonicTime LogWriter::GetWindowEnd(Duration allowed_delay) const {
+MonotonicTime LogWriter::GetWindowEnd() const {
+  const Duration allowed_delay = environment_.loop->GetDelayAllowance().delay;
   const Duration window = std::min(kMaxGroupCommitWindow, kMaxDelaysPerWindow * allowed_delay);
   if (!is_only_copy_) {
     // The timer fires at the next poll, and at most every second poll starts a write.
@@ -99,11 +102,8 @@ MonotonicTime LogWriter::GetWindowEnd(Duration allowed_delay) const {
 void LogWriter::ScheduleWrite() {
   if (std::exchange(is_write_requested_, true) || is_writing_) return;
   const auto start_write = [this] { environment_.loop->DeferFlush([this] { StartWrite(); }); };
-  const io::DelayAllowance allowance = environment_.loop->GetDelayAllowance();
-  // While a group fills, half of its records wait on average.
-  full_group_size_ = 2 * allowance.request_count;
   if (IsGroupFull()) return start_write();
-  const Duration delay = GetWindowEnd(allowance.delay) - environment_.clock->GetMonotonicTime();
+  const Duration delay = GetWindowEnd() - environment_.clock->GetMonotonicTime();
   delay > Duration::zero() ? window_timer_.Start(delay, start_write) : start_write();
 }
 

@@ -128,7 +128,7 @@ class LogWriter {
   bool HasBufferedRecords() const { return buffer_.size() > kFrameHeaderSize; }
   const SegmentInfo* FindSegment(FrameNumber frame) const;
   bool IsGroupFull() const;
-  MonotonicTime GetWindowEnd(Duration allowed_delay) const;
+  MonotonicTime GetWindowEnd() const;
   void ScheduleWrite();
   void StartWrite();
   void HandleWritten(const Status& status, uint64_t end_offset);
@@ -168,7 +168,6 @@ class LogWriter {
   io::Timer lazy_timer_;
   io::Timer window_timer_;        // Pending while a requested write waits for more records.
   int awaited_record_count_ = 0;  // The records of the open frame that are not lazy.
-  int full_group_size_ = 0;       // That many end the wait.
   MonotonicTime write_start_time_;
   io::BlockingTasks blocking_tasks_;
 };

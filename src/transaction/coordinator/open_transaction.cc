@@ -43,6 +43,18 @@ void OpenTransaction::AddCall(Link* link, uint64_t call_number) {
     // The link may have failed while the transaction had no branch on it.
     *used = {link, link->generation, call_number};
   }
+  ExpediteIfContended();
+}
+
+// A leaf expedites the coordinator of a lock holder, which alone knows its other participants.
+void OpenTransaction::ExpediteIfContended() const {
+  if (links_.size() < 2) return;
+  rpc::Transport& transport = router_->transport();
+  const auto is_contended = [&](const UsedLink& used) {
+    return transport.IsExpeditedBy(used.link->channel.endpoint());
+  };
+  if (std::ranges::none_of(links_, is_contended)) return;
+  for (const UsedLink& used : links_) transport.Expedite(used.link->channel.endpoint());
 }
 
 void OpenTransaction::AddBranches(const Request& request) {
@@ -166,6 +178,7 @@ Status OpenTransaction::Commit(StatementWaiter* waiter) {
   router_->cluster_clock().RaiseClockAboveSnapshots();
   TL_RETURN_IF_ERROR(CheckPrimaries());
   if (needs_staging_) TL_RETURN_IF_ERROR(StageBranches(waiter));
+  ExpediteIfContended();
   // Beside a write, a branch that only holds locks logs a prepare record too. If it merely
   // confirmed them, a failover could pass them on before the writes are prepared.
   CommitRound round(router_, waiter, start_timestamp_);

@@ -82,6 +82,7 @@ class OpenTransaction {
     uint64_t last_call_number = 0;
   };
 
+  void ExpediteIfContended() const;
   Status CheckPrimaries() const;
   // Returns errors::kRetryable if only an aggregator may coordinate the commit.
   Status CheckCoordinatorLocation() const;

@@ -178,6 +178,7 @@ class Router {
   const topology::ClusterMapPointer& repair_map() const { return repair_map_; }
   NodeId GetNodeId() const { return control_->GetNodeId(); }
   uint64_t coordinator_id() const { return coordinator_id_; }
+  rpc::Transport& transport() const { return *transport_; }
   HybridClock& clock() { return clock_; }
   replication::AcknowledgementTracker& acknowledgements() { return acknowledgements_; }
   ClockClient& cluster_clock() { return cluster_clock_; }

@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "base/overload_error.h"
-#include "io/query_pacer.h"
+#include "io/core_budget.h"
 #include "transaction/participant/commit/branch_recovery.h"
 #include "transaction/participant/drain.h"
 #include "transaction/participant/forwarded_writes.h"
@@ -251,8 +251,9 @@ void Engine::StartCall(Peer& peer, const Message& call, const CachedProgramPoint
       !table_lock_fence_.AdmitProgram(peer, call.request_id, first_target, *program)) {
     return;
   }
-  if (program->kind == access::Program::Kind::kWrite) peer.last_write_time = iteration_start_time_;
-  if (program->long_run_count == 0) ++iteration_short_call_count_;
+  if (program->kind == access::Program::Kind::kWrite)
+    peer.last_write_time = shard_.clock.GetMonotonicTime();
+  if (program->long_run_count == 0) ++short_call_count_;
   if (!program->code.ok()) return shard_.SendStatus(peer, call.request_id, program->code.status());
   if constexpr (std::is_same_v<Message, Read>) {
     reads_.HandleRead(peer, call, program);
@@ -314,7 +315,6 @@ void Engine::HandlePinSnapshot(Peer& peer, const PinSnapshot& message) {
 }
 
 void Engine::StartPin(Peer& peer, const PinSnapshot& request) {
-  CountRequest();
   if (!request.partitions.empty() &&
       !PassFencingBarrier(peer, request.request_id, request.partitions[0].id)) {
     return;
@@ -354,24 +354,20 @@ void Engine::HandleRollback(Peer& peer, const Rollback& message) {
 }
 
 void Engine::HandleValidateLocks(Peer& peer, const ValidateLocks& message) {
-  CountRequest();
   commits_.HandleValidateLocks(peer, message);
 }
 
 void Engine::HandleStageWrites(Peer& peer, const StageWrites& message) {
-  CountRequest();
   commits_.HandleStageWrites(peer, message);
 }
 
 void Engine::HandleCommitOnePhase(Peer& peer, const CommitOnePhase& message) {
-  CountRequest();
-  peer.last_write_time = iteration_start_time_;
+  peer.last_write_time = shard_.clock.GetMonotonicTime();
   commits_.HandleCommitOnePhase(peer, message);
 }
 
 void Engine::HandlePrepare(Peer& peer, const Prepare& message) {
-  CountRequest();
-  peer.last_write_time = iteration_start_time_;
+  peer.last_write_time = shard_.clock.GetMonotonicTime();
   commits_.HandlePrepare(peer, message);
 }
 
@@ -410,7 +406,6 @@ void Engine::HandleFencingToken(Peer& peer, const FencingToken& message) {
 
 bool Engine::AdmitRequest(Peer& peer, uint64_t request_id, PartitionId partition,
                           size_t fiber_count) {
-  CountRequest();
   return PassFencingBarrier(peer, request_id, partition) &&
          AdmitFibers(peer, request_id, fiber_count);
 }
@@ -429,18 +424,6 @@ bool Engine::AdmitFibers(Peer& peer, uint64_t request_id, size_t fiber_count) co
   shard_.SendStatus(peer, request_id,
                     MakeOverloadError("a leaf's vm.max_map_count allows no more waiting requests"));
   return false;
-}
-
-void Engine::CountRequest() {
-  if (iteration_request_count_++ > 0) return;
-  iteration_start_time_ = shard_.environment.clock->GetMonotonicTime();
-  shard_.environment.loop->DeferFlush([this] {
-    const Duration duration = shard_.environment.clock->GetMonotonicTime() - iteration_start_time_;
-    iteration_request_count_ = 0;
-    shard_.busy_duration.store(shard_.busy_duration.load() + duration, std::memory_order_relaxed);
-    if (const auto& pacer = shard_.options.query_pacer)
-      pacer->CountShortRequests(std::exchange(iteration_short_call_count_, 0));
-  });
 }
 
 void Engine::FillStatus(topology::NodeStatus& status) const {
@@ -495,6 +478,8 @@ void Engine::Tick() {
     shard_.is_low_on_space = shard_.store->GetFreeDiskSize() <
                              std::max(kMinSpareDiskSize, shard_.store->GetStoredSize() / 2);
   }
+  if (io::CoreBudget* budget = shard_.environment.core_budget)
+    budget->CountShortRequests(std::exchange(short_call_count_, 0));
   bool is_busy = outcomes_.Tick();
   is_busy |= in_doubt_monitor_.Tick();
   is_busy |= log_closer_.Tick();

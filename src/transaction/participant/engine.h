@@ -107,8 +107,6 @@ class Engine final : public replication::PrimaryObserver {
   void StartPin(Peer& peer, const PinSnapshot& request);
   // See CallAssembler::CallHandler.
   bool StartAssembledCall(Peer& peer, std::string_view message);
-  // Adds a request to the measurement of this loop iteration.
-  void CountRequest();
   // Refuses the request and returns false if `fiber_count` more would exceed the fiber limit.
   bool AdmitFibers(Peer& peer, uint64_t request_id, size_t fiber_count = 1) const;
 
@@ -124,9 +122,7 @@ class Engine final : public replication::PrimaryObserver {
   ProgramCache programs_;
   absl::flat_hash_map<rpc::Endpoint, Peer*> peers_by_endpoint_;
   PeerId next_peer_id_ = 1;
-  size_t iteration_request_count_ = 0;
-  size_t iteration_short_call_count_ = 0;
-  MonotonicTime iteration_start_time_;
+  size_t short_call_count_ = 0;  // Since the last tick.
   io::Timer tick_timer_;
   FencingBarrier fencing_barrier_{&shard_};
   TableLockFence table_lock_fence_{&shard_};

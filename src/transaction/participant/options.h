@@ -4,13 +4,8 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 
 #include "base/time.h"
-
-namespace twinleaf::io {
-class QueryPacer;
-}
 
 namespace twinleaf::transaction {
 
@@ -66,8 +61,6 @@ struct EngineOptions {
   size_t max_inline_step_count = 8192;
   // The scan loops for each shard of the leaf. Coordinators split a scan into this many calls.
   uint32_t scan_parallelism = 1;
-  // Shared by the shards of the leaf. Without one, queries are paced like background work.
-  std::shared_ptr<io::QueryPacer> query_pacer;
   // An outcome that no coordinator has released is deleted after one to three of these periods.
   Duration outcome_retention = std::chrono::seconds(60);
   // The period of close records in partitions without changes. Each costs one sync on both leaves.

@@ -46,6 +46,11 @@ class ReloadingProgram final : public access::LoadedProgram {
     return program->Run(context);
   }
 
+  bool IsPartOfStatement() const override {
+    const auto program = FindOrLoadProgram();
+    return program.ok() && (*program)->IsPartOfStatement();
+  }
+
   // Only the shard's loop calls it.
   bool ChangesVisibleRows() const override {
     if (!changes_visible_rows_) {

@@ -93,24 +93,17 @@ void ScanSignals::WakeRun() {
 
 Status StreamingRun::CountRows(size_t row_count) {
   step_count_ += row_count;
-  if (step_count_ - std::max(paced_step_count_, slice_start_step_count_) < kStepsPerClockRead)
+  if (step_count_ - std::max(timed_step_count_, slice_start_step_count_) < kStepsPerClockRead)
     return OkStatus();
-  paced_step_count_ = step_count_;
-  const std::optional<Duration> pause = ChoosePause();
-  if (!pause) return OkStatus();
-  slice_start_step_count_ = step_count_;
-  *pause > Duration() ? io::SleepFiber(*pause) : io::YieldFiber();
-  paced_query_.Resume(clock_.GetMonotonicTime());
+  timed_step_count_ = step_count_;
+  time_slice_.YieldIfExpired(clock_, long_class_);
+  if (time_slice_.is_long()) io::SetFiberWorkClass(long_class_);
+  // A simulated clock does not advance, and a chunk ends the slice.
+  if (step_count_ - slice_start_step_count_ >= kStepsPerTimeSlice) {
+    slice_start_step_count_ = step_count_;
+    time_slice_.Yield(long_class_);
+  }
   return CheckCancellation();
-}
-
-std::optional<Duration> StreamingRun::ChoosePause() {
-  const MonotonicTime now = clock_.GetMonotonicTime();
-  const Duration pause =
-      query_pacer_ == nullptr ? Duration() : paced_query_.ChoosePause(now, *query_pacer_);
-  if (pause == Duration() && step_count_ - slice_start_step_count_ < kStepsPerTimeSlice)
-    return std::nullopt;
-  return query_pacer_ == nullptr ? pacer_.EndTimeSlice(now, shard_busy_duration_) : pause;
 }
 
 Status StreamingRun::WaitForOutcome(WriteSet& write_set) {
@@ -152,9 +145,7 @@ Status StreamingRun::ReserveStreamMemory() {
 }
 
 Status StreamingRun::SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size) {
-  paced_query_.AddRunTime(clock_.GetMonotonicTime());
   while (signals_->chunk_credit < min_credit && !signals_->is_cancelled) signals_->event.Wait();
-  paced_query_.Resume(clock_.GetMonotonicTime());
   TL_RETURN_IF_ERROR(CheckCancellation());
   --signals_->chunk_credit;
   send_chunk_(std::exchange(chunk, {}), split_chunk_size);

@@ -11,8 +11,7 @@
 #include "base/node_memory.h"
 #include "io/environment.h"
 #include "io/fiber.h"
-#include "io/query_pacer.h"
-#include "transaction/participant/admission/scan_pacer.h"
+#include "io/long_work.h"
 #include "transaction/participant/versions/row_view.h"
 #include "transaction/protocol/protocol.h"
 
@@ -155,17 +154,18 @@ class StreamingRun final : public ReadContext {
   // The arguments are those of Reply.
   using ChunkSender = absl::AnyInvocable<void(std::string chunk, size_t split_chunk_size)>;
 
-  // `send_chunk` runs on the scan loop. Without `query_pacer`, the run has a ScanPacer of its own.
+  // `send_chunk` runs on the scan loop. The run is one of up to `part_count` of its query on this
+  // shard, and belongs to `long_class` once it is long.
   StreamingRun(const Call* call, std::string* output, const io::Environment& shard_environment,
-               const std::atomic<Duration>* shard_busy_duration, io::QueryPacer* query_pacer,
-               std::shared_ptr<ScanSignals> signals, ChunkSender send_chunk)
+               io::WorkClass long_class, uint32_t part_count, std::shared_ptr<ScanSignals> signals,
+               ChunkSender send_chunk)
       : ReadContext(call, output),
         chunk_size_(signals->window_size / signals->GetFullCredit()),
         full_credit_(signals->GetFullCredit()),
         shard_environment_(shard_environment),
         clock_(*shard_environment.clock),
-        shard_busy_duration_(*shard_busy_duration),
-        query_pacer_(query_pacer),
+        long_class_(long_class),
+        time_slice_(part_count),
         signals_(std::move(signals)),
         send_chunk_(std::move(send_chunk)) {}
 
@@ -185,22 +185,18 @@ class StreamingRun final : public ReadContext {
   Status SendOutputInParts();
   // Charges what the run keeps while it waits for its receiver. Only the first call can fail.
   Status ReserveStreamMemory();
-  // Returns nothing if the run keeps its turn.
-  std::optional<Duration> ChoosePause();
   Status CheckCancellation() const;
 
   size_t chunk_size_;
   uint32_t full_credit_;
   const io::Environment& shard_environment_;
   const io::Clock& clock_;
-  const std::atomic<Duration>& shard_busy_duration_;
-  io::QueryPacer* query_pacer_;
-  io::PacedQuery paced_query_;
-  ScanPacer pacer_{clock_.GetMonotonicTime(), shard_busy_duration_};
+  io::WorkClass long_class_;
+  io::TimeSlice time_slice_;
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
   size_t slice_start_step_count_ = 0;
-  size_t paced_step_count_ = 0;
+  size_t timed_step_count_ = 0;  // At the last read of the clock.
   StreamReservation stream_memory_;
   size_t stream_size_ = 0;           // Of `stream_memory_`.
   MemoryReservation excess_memory_;  // The growth for which `stream_memory_` had no room.

@@ -515,13 +515,12 @@ class ReadExecutor::ReadOperation final : public Operation,
   // On the scan loop. Its tasks reach the shard's loop in order, and the last one ends the read.
   void Stream(ScanLoop& scans) {
     io::EventLoop* shard_loop = shard_.environment.loop;
-    // Other transactions may wait for the locks of a branch.
-    const bool is_paced_as_query = (*program_->code)->IsPartOfStatement() &&
-                                   std::ranges::none_of(call_->targets, &Call::Target::has_branch);
+    const io::WorkClass long_class = (*program_->code)->IsPartOfStatement()
+                                         ? io::WorkClass::kLongQuery
+                                         : io::WorkClass::kBackground;
     StreamingRun run(
-        &*call_, &output_, shard_.environment, &shard_.busy_duration,
-        is_paced_as_query ? shard_.options.query_pacer.get() : nullptr, signals_,
-        [&](std::string chunk, size_t split_size) {
+        &*call_, &output_, shard_.environment, long_class, shard_.options.scan_parallelism,
+        signals_, [&](std::string chunk, size_t split_size) {
           shard_loop->Post([this, &scans, split_size, chunk = std::move(chunk)] {
             if (!std::exchange(has_sent_chunk_, true)) ++scans.stream_count;
             SendChunk({.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size});

@@ -3,7 +3,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <atomic>
 #include <chrono>
 #include <deque>
 #include <memory>
@@ -220,8 +219,6 @@ struct ShardState : EngineDependencies {
   // The tables with rows so large that only a few threads at a time should read them.
   absl::flat_hash_set<TableId> large_row_tables;
   absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
-  // The time that the loop has spent on requests. Scan loops read it.
-  std::atomic<Duration> busy_duration{};
   WriteBacklog write_backlog{environment.clock};
   WriteThrottle write_throttle{environment.clock};
   RefusalLog refusals;

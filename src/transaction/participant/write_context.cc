@@ -380,7 +380,7 @@ Status WriteContext::WaitForCommitDependency() {
 
 void WriteContext::WaitForTimeSlice() {
   shard_.write_backlog.AddWaiter(&call_, program_);
-  shard_.long_work.Yield();
+  io::YieldFiber(io::WorkClass::kStatement);
   shard_.write_backlog.RemoveWaiter(&call_, program_);
 }
 

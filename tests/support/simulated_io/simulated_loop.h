@@ -35,6 +35,8 @@ class SimulatedLoop final : public io::PhasedLoop {
   }
   io::DelayAllowance GetDelayAllowance() const override { return delay_allowance_; }
   void set_delay_allowance(io::DelayAllowance allowance) { delay_allowance_ = allowance; }
+  void SuspendDelays(MonotonicTime end_time) override { suspension_end_time_ = end_time; }
+  MonotonicTime suspension_end_time() const { return suspension_end_time_; }
 
   // A paused loop keeps the tasks that become due, and runs them in order when it resumes.
   void SetPaused(bool is_paused);
@@ -58,6 +60,7 @@ class SimulatedLoop final : public io::PhasedLoop {
   Duration cpu_time_{};
   Duration iteration_end_time_{};
   io::DelayAllowance delay_allowance_;
+  MonotonicTime suspension_end_time_ = MonotonicTime::min();
   absl::btree_map<TimerId, Task> tasks_;
   std::vector<TimerId> due_ids_;
   Duration first_due_time_{};   // Of `due_ids_`.

@@ -80,10 +80,10 @@ TEST_F(CpuSchedulerTest, RunsTheMostUrgentClassFirst) {
   EXPECT_EQ(request_count_, 1);
   RunTurn(/*is_loop_idle=*/true);
   EXPECT_EQ(trace, "control first second ");
-  EXPECT_TRUE(scheduler_.has_work());
+  EXPECT_EQ(scheduler_.next_turn_time(), MonotonicTime::min());
   RunTurn(/*is_loop_idle=*/true);
   EXPECT_EQ(trace, "control first second background ");
-  EXPECT_FALSE(scheduler_.has_work());
+  EXPECT_EQ(scheduler_.next_turn_time(), MonotonicTime::max());
 }
 
 TEST_F(CpuSchedulerTest, EachClassGetsItsLeastShareUnderOverload) {
@@ -133,6 +133,24 @@ TEST_F(CpuSchedulerTest, TurnEndsWithoutTheClockAdvancing) {
   const EndlessQueue statements = CreateQueue(WorkClass::kStatement, 0us);
   RunTurn(/*is_loop_idle=*/true);
   EXPECT_EQ(statements.unit_count, 1000);
+}
+
+TEST_F(CpuSchedulerTest, ThrottlePausesOnlyTheClassOfItsUnit) {
+  scheduler_.set_throttle([](WorkClass, MonotonicTime, Duration cost) { return 4 * cost; });
+  const EndlessQueue queries = CreateQueue(WorkClass::kLongQuery, 100us);
+  RunTurn(/*is_loop_idle=*/true);
+  const MonotonicTime resume_time = clock_.now + 400us;
+  EXPECT_EQ(scheduler_.next_turn_time(), resume_time);
+  bool has_run = false;
+  scheduler_.Submit(WorkClass::kStatement, [&] { has_run = true; });
+  EXPECT_EQ(scheduler_.next_turn_time(), MonotonicTime::min());
+  RunTurn(/*is_loop_idle=*/true);
+  RunTurn(/*is_loop_idle=*/true);
+  EXPECT_TRUE(has_run);
+  EXPECT_EQ(queries.unit_count, 1);
+  clock_.now = resume_time;
+  RunTurn(/*is_loop_idle=*/true);
+  EXPECT_EQ(queries.unit_count, 2);
 }
 
 TEST_F(CpuSchedulerTest, SliceWaitsForTheNextTurn) {

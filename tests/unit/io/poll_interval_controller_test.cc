@@ -7,25 +7,81 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kMinRequestsPerSecond = 3500;
-
 class PollIntervalControllerTest : public testing::Test {
  protected:
   // Returns the interval after one second of requests.
   Duration RunLoad(int requests_per_second, Duration allowed_interval,
-                   int min_requests_per_second = kMinRequestsPerSecond) {
+                   bool is_sender_saturated = false) {
     for (int i = 0; i < requests_per_second; ++i) {
-      controller_.RecordRequest(allowed_interval, min_requests_per_second);
-      controller_.AdvanceTime(now_ += Duration(1s) / requests_per_second);
+      controller_.RecordRequest(allowed_interval, is_sender_saturated);
+      AdvanceTime(Duration(1s) / requests_per_second);
     }
-    return controller_.interval();
+    return controller_.GetInterval();
   }
 
+  void AdvanceTime(Duration elapsed) {
+    const double saved_share = saving_per_millisecond_ * (controller_.GetInterval() / 1.0ms);
+    busy_time_ += std::chrono::round<Duration>(elapsed * (utilization_ - saved_share));
+    controller_.AdvanceTime(now_ += elapsed, [this] {
+      return PollIntervalController::Load{busy_time_, core_utilization_};
+    });
+  }
+
+  double utilization_ = 1;             // Without an interval.
+  double saving_per_millisecond_ = 0;  // The utilization that an interval saves.
+  double core_utilization_ = 0;
+  Duration busy_time_{};
   PollIntervalController controller_;
   MonotonicTime now_;
 };
 
 TEST_F(PollIntervalControllerTest, LightLoadIsNotDelayed) { EXPECT_EQ(RunLoad(3000, 1s), 0us); }
+
+TEST_F(PollIntervalControllerTest, ThreadWithIdleTimeDelaysNothing) {
+  utilization_ = 0.5;
+  EXPECT_EQ(RunLoad(20'000, 1ms), 0us);
+  EXPECT_EQ(controller_.GetAllowance().request_count, 0);
+  EXPECT_EQ(controller_.GetAllowance().client_delay, 1ms);
+
+  utilization_ = 1;
+  EXPECT_EQ(RunLoad(20'000, 1ms), 1ms);
+  utilization_ = 0.5;
+  EXPECT_EQ(RunLoad(20'000, 1ms), 0us);
+}
+
+TEST_F(PollIntervalControllerTest, SaturatedCoresStartTheIntervalOfAThreadWithIdleTime) {
+  utilization_ = 0.3;
+  core_utilization_ = 0.95;
+  EXPECT_EQ(RunLoad(20'000, 1ms), 1ms);
+}
+
+TEST_F(PollIntervalControllerTest, SaturatedSendersStartTheIntervalOfAThreadWithIdleTime) {
+  utilization_ = 0.3;
+  EXPECT_EQ(RunLoad(20'000, 1ms, /*is_sender_saturated=*/true), 1ms);
+  EXPECT_TRUE(controller_.GetAllowance().is_saturated);
+  EXPECT_EQ(RunLoad(20'000, 1ms), 0us);
+}
+
+TEST_F(PollIntervalControllerTest, IntervalIsOnlyAsLongAsTheUtilizationNeeds) {
+  utilization_ = 0.9;
+  saving_per_millisecond_ = 0.3;
+  const Duration interval = RunLoad(20'000, 1ms);
+  EXPECT_GT(interval, 0us);
+  EXPECT_LT(interval, 1ms);
+  EXPECT_EQ(RunLoad(20'000, 1ms), interval);
+}
+
+TEST_F(PollIntervalControllerTest, SuspensionRemovesAllDelaysUntilItsEnd) {
+  EXPECT_EQ(RunLoad(20'000, 1ms), 1ms);
+  controller_.SuspendDelays(now_ + 20ms);
+  EXPECT_EQ(controller_.GetInterval(), 0us);
+  AdvanceTime(19ms);
+  EXPECT_EQ(controller_.GetInterval(), 0us);
+  EXPECT_EQ(controller_.GetAllowance().request_count, 0);
+  AdvanceTime(1ms);
+  EXPECT_EQ(controller_.GetInterval(), 1ms);
+  EXPECT_GT(controller_.GetAllowance().request_count, 0);
+}
 
 TEST_F(PollIntervalControllerTest, IntervalFollowsTheRequestsUpToItsLimit) {
   EXPECT_EQ(RunLoad(8000, 500us), 500us);
@@ -36,7 +92,7 @@ TEST_F(PollIntervalControllerTest, IntervalFollowsTheRequestsUpToItsLimit) {
 TEST_F(PollIntervalControllerTest, ShortIntervalNeedsSeveralRequests) {
   EXPECT_EQ(RunLoad(10'000, 250us), 0us);
   EXPECT_EQ(RunLoad(18'000, 250us), 250us);
-  EXPECT_EQ(controller_.allowance().request_count, 4);
+  EXPECT_EQ(controller_.GetAllowance().request_count, 4);
   EXPECT_EQ(RunLoad(40'000, 100us), 0us);
 }
 
@@ -47,27 +103,27 @@ TEST_F(PollIntervalControllerTest, ManyClientsAllowUpToTwiceTheDelay) {
 }
 
 TEST_F(PollIntervalControllerTest, LongIntervalIsOnlyForFewRequests) {
-  EXPECT_EQ(RunLoad(5000, 1s, 1750), 2ms);
-  EXPECT_EQ(RunLoad(20'000, 1s, 1750), 1ms);
+  EXPECT_EQ(RunLoad(5000, 1s, /*is_sender_saturated=*/true), 2ms);
+  EXPECT_EQ(RunLoad(20'000, 1s, /*is_sender_saturated=*/true), 1ms);
 }
 
 TEST_F(PollIntervalControllerTest, LightLoadHoldsBackNoRequest) {
   RunLoad(3000, 2ms);
-  EXPECT_EQ(controller_.allowance().delay, 2ms);
-  EXPECT_EQ(controller_.allowance().request_count, 0);
+  EXPECT_EQ(controller_.GetAllowance().client_delay, 2ms);
+  EXPECT_EQ(controller_.GetAllowance().request_count, 0);
 }
 
 TEST_F(PollIntervalControllerTest, IntervalEndsWithTheLoad) {
   EXPECT_EQ(RunLoad(6000, 1ms), 1ms);
-  controller_.AdvanceTime(now_ + 1s);
-  EXPECT_EQ(controller_.interval(), 0us);
+  AdvanceTime(1s);
+  EXPECT_EQ(controller_.GetInterval(), 0us);
 }
 
 TEST_F(PollIntervalControllerTest, RarelyUsedConnectionDoesNotDelayASequentialClient) {
   for (int i = 0; i < 20'000; ++i) {
-    controller_.RecordRequest(i % 100 == 0 ? 1h : 10us, kMinRequestsPerSecond);
-    controller_.AdvanceTime(now_ += 100us);
-    ASSERT_EQ(controller_.interval(), 0us);
+    controller_.RecordRequest(i % 100 == 0 ? 1h : 10us, false);
+    AdvanceTime(100us);
+    ASSERT_EQ(controller_.GetInterval(), 0us);
   }
 }
 

@@ -1,11 +1,14 @@
 #include "io/linux/process_limits.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
 #include <string>
+
+#include "io/linux/core_monitor.h"
 
 namespace twinleaf::io {
 namespace {
@@ -32,6 +35,16 @@ TEST_F(CgroupLimitTest, Version2LimitOfAnAncestorApplies) {
   WriteFile("/sys/fs/cgroup/other/memory.max", "1000");
   EXPECT_EQ(GetAvailableMemorySize(root), 300000000);
   EXPECT_EQ(GetAvailableCoreCount(root), 1);
+}
+
+TEST_F(CgroupLimitTest, CoreStatisticsCountOnlyTheAllowedCores) {
+  WriteFile("/proc/stat", "cpu  9 9 9 9 9 9 9 9 0 0\ncpu" + std::to_string(sched_getcpu()) +
+                              " 100 200 300 400 500 600 700 800 50 0\n"
+                              "cpu9999 1 1 1 1 1 1 1 1 0 0\nintr 5 5 5 5 5 5");
+  const CoreStatistics statistics = ReadCoreStatistics(root);
+  EXPECT_EQ(statistics.total_time, std::chrono::seconds(36));
+  EXPECT_EQ(statistics.idle_time, std::chrono::seconds(9));
+  EXPECT_EQ(statistics.low_priority_time, std::chrono::seconds(2));
 }
 
 TEST_F(CgroupLimitTest, Version1LimitAppliesWhereTheContainerMountsOnlyItsOwnGroup) {

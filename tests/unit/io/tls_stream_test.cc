@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/buffered_stream.h"
+#include "io/handshake_queue.h"
 #include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::io {
@@ -112,38 +113,26 @@ TEST(TlsStreamTest, TransportStaysPausedUntilTheDecryptedInputIsConsumed) {
   process.Kill();
 }
 
-// Each handshake step that has produced output has taken a millisecond.
-struct HandshakeClock final : Clock {
-  int64_t CountAnswers() const {
-    return std::ranges::count_if(
-        transports, [](const Stream* stream) { return stream->GetPendingOutputSize() > 0; });
-  }
-  MonotonicTime GetMonotonicTime() const override {
-    return MonotonicTime(std::chrono::milliseconds(CountAnswers()) + other_work_duration);
-  }
-  WallTime GetWallTime() const override { return {}; }
-
-  std::vector<ManualStream*> transports;
-  Duration other_work_duration{};
-};
-
 TEST(TlsStreamTest, BurstOfHandshakesSharesTheLoopWithOtherWork) {
   constexpr int kConnectionCount = 30;
   simulated_io::Simulator simulator(1);
   simulated_io::Process process(&simulator.GetHost("node"));
   EventLoop* loop = process.CreateLoop("main", Runtime::Priority::kNormal).loop;
   const auto context = *TlsContext::CreateWithSharedSecret("secret");
-  HandshakeClock clock;
-  TimeSlicedQueue queue(loop, &clock);
+  std::vector<ManualStream*> server_transports;
+  const auto count_answers = [&] {
+    return std::ranges::count_if(
+        server_transports, [](const Stream* stream) { return stream->GetPendingOutputSize() > 0; });
+  };
+  HandshakeQueue queue(loop);
   InputRecorder recorder;
   std::vector<ManualStream*> client_transports;
   std::vector<std::unique_ptr<Stream>> streams;
-  int64_t answers_before_low_priority_task = 0;
-  queue.Push(TimeSlicedQueue::Priority::kLow,
-             [&] { answers_before_low_priority_task = clock.CountAnswers(); });
+  int64_t answers_before_greeting = 0;
+  queue.Push(HandshakeQueue::Step::kGreeting, [&] { answers_before_greeting = count_answers(); });
   for (int i = 0; i < kConnectionCount; ++i) {
     auto* client = client_transports.emplace_back(new ManualStream(loop));
-    auto* server = clock.transports.emplace_back(new ManualStream(loop));
+    auto* server = server_transports.emplace_back(new ManualStream(loop));
     streams.push_back(context->WrapStream(std::unique_ptr<Stream>(server),
                                           TlsContext::Role::kServer, loop, &queue));
     streams.back()->SetHandler(&recorder);
@@ -153,26 +142,22 @@ TEST(TlsStreamTest, BurstOfHandshakesSharesTheLoopWithOtherWork) {
     client->TransferOutput(*server);
   }
 
-  // Other work takes 0, 3 and 100 ms in consecutive iterations.
+  // Other work precedes the handshakes in each of four iterations.
   std::vector<int64_t> answer_counts;
   const auto run_other_work = [&](const auto& self) -> void {
-    constexpr int kMilliseconds[] = {0, 3, 100};
-    answer_counts.push_back(clock.CountAnswers());
-    if (answer_counts.size() > std::size(kMilliseconds)) return;
-    clock.other_work_duration += std::chrono::milliseconds(kMilliseconds[answer_counts.size() - 1]);
-    loop->Post([&self] { self(self); });
+    answer_counts.push_back(count_answers());
+    if (answer_counts.size() < 4) loop->Post([&self] { self(self); });
   };
   loop->Post([&] { run_other_work(run_other_work); });
   simulator.RunFor(std::chrono::seconds(1));
-  EXPECT_EQ(answer_counts, std::vector<int64_t>({1, 2, 5, 15}));
-  EXPECT_EQ(answers_before_low_priority_task, kConnectionCount);
+  EXPECT_EQ(answer_counts, std::vector<int64_t>({0, 10, 20, 30}));
+  EXPECT_EQ(answers_before_greeting, kConnectionCount);
 
   // The last handshake message arrives together with data. One stream is destroyed in the queue.
   for (int i = 0; i < kConnectionCount; ++i) {
-    clock.transports[i]->TransferOutput(*client_transports[i]);
-    client_transports[i]->TransferOutput(*clock.transports[i]);
+    server_transports[i]->TransferOutput(*client_transports[i]);
+    client_transports[i]->TransferOutput(*server_transports[i]);
   }
-  clock.transports.clear();
   streams[0].reset();
   simulator.RunFor(std::chrono::seconds(1));
   EXPECT_EQ(recorder.received, std::string(kConnectionCount - 1, 'x'));

@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "rpc/messenger.h"
+#include "tests/support/simulated_io/simulated_loop.h"
 #include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::rpc {
@@ -29,7 +31,7 @@ struct TestNode {
            VersionRange versions = {5, 5})
       : process(&simulator.GetHost(GetHost(id))),
         messenger({id, simulator.random()() | 1, cluster_id, GetAddress(id), tls, versions}) {
-    const io::Environment environment = process.CreateLoop("main", io::Runtime::Priority::kNormal);
+    environment = process.CreateLoop("main", io::Runtime::Priority::kNormal);
     transport = messenger.AddShard(kControlShard, environment);
     transport->SetHandler(Service::kRequest,
                           [this](const Message& message) { events.emplace_back(message.payload); });
@@ -44,7 +46,13 @@ struct TestNode {
     transport->SendBytes({receiver, kControlShard}, Service::kRequest, text);
   }
 
+  bool AreDelaysSuspended() const {
+    return environment.clock->GetMonotonicTime() <
+           static_cast<simulated_io::SimulatedLoop*>(environment.loop)->suspension_end_time();
+  }
+
   simulated_io::Process process;
+  io::Environment environment;
   Messenger messenger;
   Transport* transport;
   std::vector<std::string> events;
@@ -63,6 +71,39 @@ TEST(TransportTest, SimultaneousDialsDeliverInOrderWithoutFailure) {
   simulator.RunFor(seconds(5));
   EXPECT_THAT(first.events, ElementsAre("self", "b"));
   EXPECT_THAT(second.events, ElementsAre("a", large));
+}
+
+TEST(TransportTest, ExpeditionReachesThePeerAndItsReplicaAndEnds) {
+  for (const ClusterVersion version : {cluster_version::kSafetyFixes, cluster_version::kPeakLoad}) {
+    Simulator simulator(1);
+    TestNode coordinator(simulator, 3, 1, nullptr, {version, version});
+    TestNode primary(simulator, 1, 1, nullptr, {version, version});
+    TestNode replica(simulator, 2, 1, nullptr, {version, version});
+    const auto replicate_for = [&](milliseconds duration) {
+      for (; duration > milliseconds(0); duration -= milliseconds(1)) {
+        primary.transport->SendBytes({2, kControlShard}, Service::kReplication, "record");
+        replica.transport->SendBytes({1, kControlShard}, Service::kReplication, "record");
+        simulator.RunFor(milliseconds(1));
+      }
+    };
+    coordinator.Send(1, "write");
+    replicate_for(milliseconds(500));
+    EXPECT_FALSE(primary.AreDelaysSuspended());
+
+    coordinator.transport->Expedite({1, kControlShard});
+    replicate_for(milliseconds(15));
+    const bool is_supported = version >= cluster_version::kPeakLoad;
+    EXPECT_TRUE(coordinator.AreDelaysSuspended());
+    EXPECT_EQ(primary.AreDelaysSuspended(), is_supported);
+    EXPECT_EQ(replica.AreDelaysSuspended(), is_supported);
+    EXPECT_EQ(primary.transport->IsExpeditedBy({3, kControlShard}), is_supported);
+    EXPECT_FALSE(primary.transport->IsExpeditedBy({2, kControlShard}));
+
+    // The two leaves do not keep expediting each other.
+    replicate_for(milliseconds(50));
+    EXPECT_FALSE(primary.AreDelaysSuspended() || replica.AreDelaysSuspended());
+    EXPECT_THAT(primary.events, ElementsAre("write"));
+  }
 }
 
 TEST(TransportTest, RefusedConnectionAndUnknownAddressAreFailures) {

@@ -78,6 +78,16 @@ TEST_F(LogWriterTest, BusyLoopWritesAFullGroupAtOnceAndOthersAfterTheWindow) {
   EXPECT_EQ(count_writes(), 2);
   simulator.RunFor(milliseconds(3));
   EXPECT_EQ(write_count, 3);
+
+  // The end of the allowance closes an open window at the next record.
+  auto* loop = static_cast<simulated_io::SimulatedLoop*>(environment.loop);
+  loop->set_delay_allowance({.delay = milliseconds(1), .request_count = 100});
+  wait_until_durable();
+  Append(6);
+  EXPECT_EQ(count_writes(), 3);
+  loop->set_delay_allowance({});
+  Append(7);
+  EXPECT_EQ(count_writes(), 4);
 }
 
 TEST_F(LogWriterTest, RecordsThatArriveDuringAWriteShareTheNextFrame) {

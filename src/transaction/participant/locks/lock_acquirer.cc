@@ -33,6 +33,12 @@ constexpr Duration kMaxQueueOverloadDuration = 1s;
 // A decision that takes longer waits for a failover, and no client has been told of it.
 constexpr Duration kCommitWaitTimeout = 500ms;
 
+// Each delay of a transaction whose locks have waiters is also one of all those waiters.
+void ExpediteTransaction(ShardState& shard, const Branch& branch) {
+  if (const Peer* peer = shard.FindPeer(branch.peer_id))
+    shard.transport->Expedite(peer->channel.endpoint());
+}
+
 Status MakeLockNotAvailableError() {
   return MakeError(
       errors::kLockNotAvailable,
@@ -176,7 +182,7 @@ Status LockAcquirer::Acquire(absl::FunctionRef<KeyRange()> get_range, LockMode m
                                   branch_.awaited_lock->waiter_count > kMaxUnpacedWaiterCount;
       status = wait == LockWait::kWait ? WaitForLock(deadline) : WaitForCommittingHolder();
       if (status.ok() && has_long_queue) [[unlikely]] {
-        shard_.long_work.Yield();
+        io::YieldFiber(io::WorkClass::kTransaction);
         status = branch_.interruption;
       }
       if (status.ok() && make_attempt()) break;
@@ -244,6 +250,9 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
   const auto is_over = [&] {
     return branch_.awaited_lock == nullptr || !branch_.interruption.ok();
   };
+  if (!is_over() && !branch_.awaited_lock->holders.empty()) {
+    ExpediteTransaction(shard_, static_cast<const Branch&>(*branch_.awaited_lock->holders[0]));
+  }
   const io::PhaseScope phase(Phase::kLockWait);
   for (Duration delay = kFirstProbeDelay; !is_over(); delay = std::min(2 * delay, kMaxProbeDelay)) {
     const Duration remaining = std::max(deadline - GetTime(), Duration::zero());
@@ -258,6 +267,9 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
     if (can_be_in_cycle && branch_.awaited_lock->grant_count == grant_count) {
       StartDeadlockProbe(shard_, branch_);
     }
+  }
+  if (!branch_.held_locks.empty() && branch_.held_locks.back()->waiter_count > 0) {
+    ExpediteTransaction(shard_, branch_);
   }
   return branch_.interruption;
 }

@@ -232,7 +232,7 @@ bool ShouldSpillBranch(const ShardState& shard, const Branch& branch, size_t nex
 
 Status SpillBranch(ShardState& shard, Branch& branch) {
   // Two steps visit every lock, and all branches of a statement reach their limit at once.
-  shard.long_work.Yield();
+  io::YieldFiber(io::WorkClass::kStatement);
   if (branch.is_decided()) return MakeLostBranchError(branch.partition->id());
 
   BufferedState state{.writes = branch.writes,
@@ -255,7 +255,7 @@ Status SpillBranch(ShardState& shard, Branch& branch) {
   Status status;
   io::RunOnWorker(*shard.environment.compute_workers,
                   [&] { status = WriteRuns(shard.environment, state, *runs); });
-  shard.long_work.Yield();
+  io::YieldFiber(io::WorkClass::kStatement);
   if (branch.is_decided()) return MakeLostBranchError(branch.partition->id());
   if (!status.ok()) {
     branch.undo_log = std::move(state.undo_log);

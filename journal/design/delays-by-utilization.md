@@ -1,0 +1,56 @@
+# Delays only near saturation
+
+## Problem
+
+The [poll interval](poll-interval.md) and the [group commit window](group-commit.md) followed the request rate and the number of connections. At 12,000 statements/s on 256 connections,
+threads that were a third busy made a checkout take 30 ms instead of 2.5. A queue for one row served 43 checkouts/s instead of 185, because each holder paid all those delays.
+Without any delay, though, a saturated cluster loses throughput.
+
+## The signal
+
+All runs: an AMD EPYC virtual machine whose other cores were compiling, data on a disk, variants in turn, steal below 0.06 cores.
+
+The used part of the allowance has eight levels, and an integral controller keeps the utilization between 70 and 80%. A threshold alone would oscillate, since
+the delay halves the utilization that has caused it. The signal needed three parts, which we found one after the other.
+
+| Signal | Result |
+|---|---|
+| The thread's running and run-queue time | With 7 busy threads on 6 cores, leaf threads stayed at 55-60% and never batched, at 25 µs for each statement against 21. A thread that is woken at once shows no run-queue time, although it takes the core from another |
+| And the utilization of the process's cores | Covers that. Low-priority time does not count, or reports that fill the idle cores would delay everyone |
+| **And the saturation of the senders** | When the aggregator is the bottleneck, an idle leaf's single replies cost the aggregator its capacity |
+
+A closed loop on 512 connections, one aggregator with 3 threads and one pair with 2 each on 5 cores, three runs of 3 s. The host became faster during the third round.
+
+| Variant | Statements/s |
+|---|---|
+| Release 0.4.1 | 132k, 131k, 132k |
+| No delays | 106k, 119k, 130k |
+| Without the senders' saturation | 109k, 119k, 172k |
+| **As built** | 131k, 126k, 144k |
+
+One pair with one thread for each node, 12,000 statements/s on 256 connections, three runs of 3 s; p50 / p99 in ms:
+
+| Variant | Reads | Writes | Checkouts | CPU, µs |
+|---|---|---|---|---|
+| Release 0.4.1 | 3.0-3.2 / 4.8-9.6 | 7.1-7.4 / 13-19 | 30.2-30.9 / 41-51 | 50-56 |
+| **As built** | 0.3 / 0.6-0.7 | 0.7-0.8 / 6.0-7.6 | 2.5-2.8 / 11-16 | 114-119 |
+
+So a cluster with idle cores now uses twice the CPU time for the same load. Its utilization no longer grows in proportion to the load: it reaches 70 to 80% at about a third of the capacity, and then stays there.
+
+## Lock holders
+
+| Option | Verdict |
+|---|---|
+| Separate sockets for urgent messages | A lock holder's client has only its one connection, so the aggregator would still wait. Not built |
+| Every thread that hears of a lock wait passes that on to all its peers | One hot row would end the batching of the whole cluster. Not built |
+| **Suspend the delays of the threads on the holder's path for 20 ms** | Chosen. The leaf tells the holder's coordinator, which tells the other participants, which tell their replicas. A replica passes nothing on, so it ends |
+
+Checkouts of one item under `FOR UPDATE`, with 1 ms in the client before each statement, beside 30,000 reads/s on 1,250 connections. Alone, they reach 182 to 194 a second.
+
+| Variant | Checkouts/s |
+|---|---|
+| Release 0.4.1 | 34-45 |
+| By utilization, without the suspension (one run; the aggregators are 61% busy) | 163 |
+| **As built** (one run) | 181 |
+
+In about 100 samples of the marketplace at up to 76,000 statements/s, no thread was suspended.
