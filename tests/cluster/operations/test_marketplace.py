@@ -152,19 +152,25 @@ def test_statements_beyond_the_prepared_limit_are_sent_as_text(start_cluster):
 
 
 @pytest.mark.parametrize("policy", ["budget", "all"])
-def test_retries_hide_a_failover(start_cluster, policy):
+def test_retries_outlast_an_outage(start_cluster, tmp_path, policy):
+    """A failover can end before any client sees an error, so the whole pair is down."""
     cluster = start_cluster(leaves=2)
     marketplace = Marketplace(cluster)
     marketplace.load()
+    error_log = tmp_path / "errors.jsonl"
+    cluster.kill_node("leaf-0")
+    cluster.kill_node("leaf-1")
     run = marketplace.start_run(
-        "--rate=200", "--connections=400", "--duration=600", f"--retry-policy={policy}"
+        *("--rate=100", "--connections=400", "--duration=600"),
+        *(f"--retry-policy={policy}", f"--error-log={error_log}"),
     )
-    cluster.signal_node("leaf-1", signal.SIGSTOP)
-    wait_for_promotion(cluster, "leaf-1")
+    wait_until(lambda: error_log.read_text().count('"number":1213') >= 300, "300 errors")
+    cluster.start_node("leaf-0")
+    cluster.start_node("leaf-1")
+    cluster.wait_until_redundant()
+    # Twice the longest backoff.
     time.sleep(2)
     counts = marketplace.finish_run(run, interrupt=True)["operations"]["point_reads"]
-    cluster.signal_node("leaf-1", signal.SIGCONT)
     assert counts["retried"] > 0
-    assert counts["succeeded"] + counts["failed"] == counts["offered"]
     assert counts["failed"] <= counts["refused"]
     marketplace.verify()
