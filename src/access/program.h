@@ -21,8 +21,9 @@
 #include "base/status.h"
 
 namespace twinleaf::io {
+class Clock;
 struct Environment;
-}
+}  // namespace twinleaf::io
 
 // The leaf side of the boundary between SQL and the transactional key-value layer. That layer runs
 // opaque programs next to the data: plan fragments in production, small scripts in the simulator.
@@ -211,6 +212,9 @@ class ProgramContext {
     step();
     return OkStatus();
   }
+
+  // Only for measuring durations. It can be null.
+  virtual const io::Clock* GetClock() const { return nullptr; }
 
   // Returns the environment for the run's spill files, which suspend its fiber. Null means that the
   // run must do without them.

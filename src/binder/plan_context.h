@@ -82,6 +82,7 @@ struct PlanContext {
   bool reads_summaries_from_snapshot =
       false;                                 // An INSERT ... SELECT with GROUP BY locks no source.
   bool refuses_unrestricted_writes = false;  // sql_safe_updates
+  bool measures_operators = false;           // For EXPLAIN ANALYZE.
   // A plan for an earlier version stays valid.
   ClusterVersion active_version = cluster_version::kBaseline;
   // For the INSERT by which ALTER TABLE copies a table: it converts as a schema job does, and 0 is

@@ -16,6 +16,7 @@
 #include "execution/call_channel.h"
 #include "execution/index_patch.h"
 #include "execution/memory_budget.h"
+#include "execution/operator_measurement.h"
 #include "execution/statement.h"
 #include "expression/evaluation_context.h"
 #include "plan/node.h"
@@ -185,6 +186,12 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   void CountReadRows(size_t count) { read_row_count_ += count; }
   uint64_t read_row_count() const { return read_row_count_; }
 
+  // Those of the statement on an aggregator, and those of the run on a leaf.
+  OperatorMeasurements& measurements() {
+    return statement_ != nullptr && statement_->measurements != nullptr ? *statement_->measurements
+                                                                        : measurements_;
+  }
+
   // Returns the state that OperatorBuilder::AllocateState() reserved, which starts as null.
   std::unique_ptr<OperatorState>& GetState(uint32_t index) {
     if (states_.empty()) states_.resize(layout_.state_count);
@@ -223,6 +230,7 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   absl::InlinedVector<Value, 48> slots_;
   std::vector<IndexPatch> index_patches_;
   MemoryBudget memory_;
+  OperatorMeasurements measurements_;
   std::vector<std::unique_ptr<OperatorState>> states_;
   std::map<const void*, std::shared_ptr<void>> run_states_;
 };

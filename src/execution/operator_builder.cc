@@ -75,6 +75,9 @@ OperatorPointer OperatorBuilder::Build(const plan::NodePointer& node) {
   OperatorPointer result = std::visit(
       [this](const auto& operation) { return MakeOperator(operation, *this); }, node->operation);
   --depth_;
+  if (node->measurement_id != 0) {
+    result = MakeMeasuredOperator(std::move(result), node->measurement_id);
+  }
   return needs_guard ? std::make_unique<StackGuard>(std::move(result)) : std::move(result);
 }
 

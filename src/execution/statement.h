@@ -12,6 +12,7 @@
 #include "base/cluster_version.h"
 #include "base/status.h"
 #include "catalog/catalog.h"
+#include "execution/operator_measurement.h"
 #include "execution/output_row.h"
 #include "execution/sequences/sequence_cache.h"
 #include "expression/evaluation_context.h"
@@ -136,8 +137,9 @@ struct StatementContext {
   // Optional. Called after the last attempt. It can return errors::kStaleSchema instead of an
   // outcome that has sent no row and written nothing.
   absl::AnyInvocable<Status(const StatusOr<StatementResult>&)> check_outcome;
-  io::LongWorkScheduler* long_work = nullptr;  // Optional. Runs the steps that cannot yield.
-  BulkWriter* bulk_writer = nullptr;           // Optional.
+  io::LongWorkScheduler* long_work = nullptr;    // Optional. Runs the steps that cannot yield.
+  BulkWriter* bulk_writer = nullptr;             // Optional.
+  OperatorMeasurements* measurements = nullptr;  // Optional. For the nodes that have an id.
   // Unless it is empty, an INSERT with VALUES inserts these rows instead of those of its plan.
   std::span<const RowInstance> row_instances;
 

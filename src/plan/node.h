@@ -505,6 +505,9 @@ struct Node {
                Limit, Window, Append, Recursion, EachPartition, Remote, GroupingSets, ViewScan,
                JsonTable, SortIfSmall>
       operation;
+  // Nonzero if EXPLAIN ANALYZE measures the node. In a fragment, that needs
+  // cluster_version::kPeakLoad.
+  mutable uint32_t measurement_id = 0;
 };
 
 // What a subquery expression evaluates. It runs where the expression is evaluated: inside a

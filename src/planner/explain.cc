@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "logical/format.h"
 #include "types/key_encoding.h"
@@ -84,10 +85,11 @@ class Explainer {
   Explainer(const SlotTable& slots, const PlanContext& context)
       : slots_(slots), context_(context) {}
 
-  std::vector<std::string> Explain(const plan::Statement& statement) {
+  std::vector<PlanLine> Explain(const plan::Statement& statement) {
     std::visit([&](const auto& body) { Describe(body); }, statement.body);
     for (size_t i = 0; i < statement.subqueries.size(); ++i) {
       const plan::Subquery& subquery = statement.subqueries[i];
+      is_in_fragment_ = true;  // A fragment can evaluate it.
       AddLine(fmt::format("Subquery {} {}{}", i, logical::GetKindName(subquery.kind),
                           FormatCondition("value", subquery.value)),
               {subquery.root});
@@ -97,12 +99,20 @@ class Explainer {
 
  private:
   void AddLine(const std::string& text, const std::vector<plan::NodePointer>& inputs = {}) {
-    lines_.push_back(std::string(2 * depth_, ' ') + text);
+    next_line_.text = std::string(2 * depth_, ' ') + text;
+    lines_.push_back(std::exchange(next_line_, {}));
     ++depth_;
-    for (const plan::NodePointer& input : inputs) {
-      std::visit([&](const auto& operation) { Describe(operation); }, input->operation);
-    }
+    for (const plan::NodePointer& input : inputs) DescribeNode(*input);
     --depth_;
+  }
+
+  void DescribeNode(const plan::Node& node) {
+    if (context_.measures_operators && node.measurement_id == 0 &&
+        (!is_in_fragment_ || context_.active_version >= cluster_version::kPeakLoad)) {
+      node.measurement_id = ++last_measurement_id_;
+    }
+    next_line_.measurement_id = node.measurement_id;
+    std::visit([&](const auto& operation) { Describe(operation); }, node.operation);
   }
 
   std::string FormatSlots(const plan::Slots& slots) const {
@@ -158,9 +168,7 @@ class Explainer {
     return fmt::to_string(fmt::join(partitions, ","));
   }
 
-  void Describe(const plan::Query& query) {
-    std::visit([&](const auto& operation) { Describe(operation); }, query.root->operation);
-  }
+  void Describe(const plan::Query& query) { DescribeNode(*query.root); }
 
   void Describe(const plan::Insert& insert) {
     const catalog::Table& table = *insert.target.table;
@@ -254,6 +262,7 @@ class Explainer {
   void Describe(const plan::Join& join) {
     constexpr std::string_view kNames[] = {"Join", "LeftJoin", "SemiJoin", "AntiJoin",
                                            "SingleJoin"};
+    next_line_.calls_leaves = join.batched_left_slots.has_value();
     AddLine(fmt::format("{}{}{}", kNames[static_cast<int>(join.kind)],
                         join.batched_left_slots ? " batched" : "",
                         FormatCondition("on", join.condition)),
@@ -316,23 +325,29 @@ class Explainer {
   void Describe(const plan::EachPartition& each) { AddLine("EachPartition", {each.input}); }
 
   void Describe(const plan::Remote& remote) {
+    next_line_.calls_leaves = true;
+    is_in_fragment_ = true;
     AddLine("Remote partitions=" + FormatRoute(remote.route) +
                 (remote.pagination ? " paginated" : "") +
                 FormatProperty("merge", FormatKeys(remote.merge_keys)) +
                 FormatProperty("bindings", FormatComputations(remote.bindings)),
             {remote.fragment});
+    is_in_fragment_ = false;
   }
 
   const SlotTable& slots_;
   const PlanContext& context_;
-  std::vector<std::string> lines_;
+  std::vector<PlanLine> lines_;
+  PlanLine next_line_;
+  uint32_t last_measurement_id_ = 0;
+  bool is_in_fragment_ = false;
   size_t depth_ = 0;
 };
 
 }  // namespace
 
-std::vector<std::string> ExplainPlan(const plan::Statement& statement, const SlotTable& slots,
-                                     const PlanContext& context) {
+std::vector<PlanLine> ExplainPlan(const plan::Statement& statement, const SlotTable& slots,
+                                  const PlanContext& context) {
   return Explainer(slots, context).Explain(statement);
 }
 

@@ -10,9 +10,10 @@
 namespace twinleaf::planner {
 
 // Returns one line for each node of `statement`, indented below its consumer. A Remote line names
-// its partitions if they follow from constants and `context.parameters`.
-std::vector<std::string> ExplainPlan(const plan::Statement& statement, const SlotTable& slots,
-                                     const PlanContext& context);
+// its partitions if they follow from constants and `context.parameters`. With
+// `context.measures_operators`, it also gives the nodes their measurement ids.
+std::vector<PlanLine> ExplainPlan(const plan::Statement& statement, const SlotTable& slots,
+                                  const PlanContext& context);
 
 }  // namespace twinleaf::planner
 

@@ -45,7 +45,11 @@ StatusOr<StatementPlan> PlanExplain(const sql::ExplainStatement& explain,
   if (explain.is_logical) planner.RecordLogicalPlan(&text);
   TL_RETURN_IF_ERROR(PlanWith(*explain.statement, planner));
   StatementPlan explained = planner.TakePlan();
-  if (!explain.is_logical) text = ExplainPlan(explained.statement, planner.slots(), context);
+  if (!explain.is_logical) {
+    for (PlanLine& line : ExplainPlan(explained.statement, planner.slots(), context)) {
+      text.push_back(std::move(line.text));
+    }
+  }
   if (text.empty()) text = {"Values"};  // INSERT ... VALUES has no query block.
   plan::Values lines{.slots = {0}};
   const DataType type = DataType::Text(kMediumTextLength).WithNullable(false);
@@ -80,6 +84,9 @@ StatusOr<StatementPlan> PlanVariant(const sql::Statement& statement, const PlanC
   if (!can_fold || !can_merge) status = run_planner(can_fold, can_merge);
   TL_RETURN_IF_ERROR(status);
   StatementPlan plan = planner->TakePlan();
+  if (context.measures_operators && !has_repeated_times) {
+    plan.measured_lines = ExplainPlan(plan.statement, planner->slots(), context);
+  }
   // The binder does not see the markers of an unused common table or named window.
   if (context.parameter_stage == ParameterStage::kUntyped &&
       plan.parameter_types.size() < statement.parameter_count) {

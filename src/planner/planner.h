@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -28,6 +29,13 @@ using binder::VariableSource;
 using binder::VirtualTableFinder;
 using logical::ResultColumn;
 
+// One line of the text of a plan.
+struct PlanLine {
+  std::string text;
+  uint32_t measurement_id = 0;  // See plan::Node.
+  bool calls_leaves = false;
+};
+
 struct StatementPlan : binder::StatementProperties {
   plan::Statement statement;
   std::vector<ResultColumn> columns;   // Of a plan::Query.
@@ -36,6 +44,7 @@ struct StatementPlan : binder::StatementProperties {
   // Distinct. Empty unless statistics could change the plan, and no key routes one of its calls.
   std::vector<catalog::TablePointer> estimated_tables;
   std::shared_ptr<const optimizer::EstimateInputs> estimate_inputs;  // Null without statistics.
+  std::vector<PlanLine> measured_lines;  // Only with PlanContext::measures_operators.
 };
 
 // Plans SELECT, INSERT, REPLACE, UPDATE and DELETE, and these:

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <openssl/evp.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
@@ -61,6 +62,10 @@ Lines FormatResultAnswer(const Record& record, const Answer& answer) {
     for (const auto& value : row)
       values.push_back(value == "" ? "(empty)" : value.value_or("NULL"));
     lines.push_back(fmt::to_string(fmt::join(values, " | ")));
+    // The measurements of EXPLAIN ANALYZE differ between runs.
+    static const RE2 kMeasurements(R"( \(actual rows=.*\)$| \w*microseconds=\d+)");
+    if (record.statement.starts_with("EXPLAIN"))
+      RE2::GlobalReplace(&lines.back(), kMeasurements, "");
   }
   if (HasOption(record, "rowsort")) std::ranges::sort(lines);
   if (answer.affected_rows) lines = {fmt::format("ok {}", *answer.affected_rows)};

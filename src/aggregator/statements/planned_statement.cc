@@ -299,6 +299,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   plan->parameter_types = std::move(planned.parameter_types);
   plan->estimated_tables = std::move(planned.estimated_tables);
   plan->estimate_inputs = std::move(planned.estimate_inputs);
+  plan->measured_lines = std::move(planned.measured_lines);
   plan->is_cacheable = planned.is_cacheable;
   plan->locks_former_keys = context.locks_former_keys;
   plan->has_locking_read = planned.has_locking_read;
@@ -371,6 +372,7 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.row_instances = request.row_instances;
   context.check_interrupt = [&session] { return session.CheckInterrupt(); };
   context.undo_side_effects = [&session] { return session.UndoSideEffects(); };
+  context.measurements = plan.measurements.get();
   context.long_work = &session.thread().long_work();
   context.active_version = session.thread().GetClusterVersion();
   context.lock_wait_timeout = session.GetLockWaitTimeout();

@@ -16,6 +16,7 @@
 #include "locking/resource_set.h"
 #include "planner/fan_out_advice.h"
 #include "planner/plan_cache.h"
+#include "planner/planner.h"
 #include "sql/ast.h"
 #include "sql/dialect.h"
 
@@ -41,6 +42,9 @@ struct ExecutablePlan {
   size_t allocated_size = 0;  // As the allocator reports it, or zero.
   ShapePointer shape;         // Null if the statement is not counted in the statistics.
   planner::FanOutAdvice fan_out_advice;
+  // Only for EXPLAIN ANALYZE, whose plan is not cached.
+  std::vector<planner::PlanLine> measured_lines;
+  std::shared_ptr<execution::OperatorMeasurements> measurements;
   // See planner::StatementPlan and plan_variants.h. A guessed plan gets the inputs of its first
   // variant.
   std::vector<catalog::TablePointer> estimated_tables;

@@ -81,6 +81,9 @@ class FragmentWriter {
 
   void TransferNode(const plan::NodePointer& node) {
     writer_.WriteVarint(node->operation.index());
+    if (version_.IncludesField(cluster_version::kPeakLoad, node->measurement_id != 0)) {
+      TransferNumber(node->measurement_id);
+    }
     if (const auto* scan = std::get_if<plan::Scan>(&node->operation)) {
       const auto add_index = [&](uint32_t position) {
         const ScannedIndex index{scan->table, position};
@@ -209,6 +212,9 @@ class FragmentReader {
           MakeError(errors::kNestingTooDeep, "The plan has more than {} levels", kMaxNodeDepth));
     }
     auto result = std::make_shared<plan::Node>();
+    if (version_.IncludesField(cluster_version::kPeakLoad, /*is_used=*/false)) {
+      TransferNumber(result->measurement_id);
+    }
     EmplaceOperation(index, result->operation,
                      std::make_index_sequence<std::variant_size_v<Operation>>());
     ++depth_;

@@ -22,6 +22,9 @@ inline constexpr uint64_t kWarningsHeader = 0;
 // The record adds its varint, minus one. It starts a chunk, because a limit can leave the rest
 // unread.
 inline constexpr uint64_t kReadRowsHeader = 1;
+// With this value instead of a count, the record has the run's OperatorMeasurements. It starts the
+// last chunk of a fragment that has measured nodes.
+inline constexpr uint64_t kMeasurementsMarker = UINT64_MAX;
 inline constexpr uint64_t kFirstRowHeader = 2;
 
 struct Fragment {

@@ -35,6 +35,15 @@ class ReadRowReporter {
   uint64_t reported_count_ = 1;
 };
 
+void ReportMeasurements(Frame& frame, std::string& chunk) {
+  std::string record;
+  ByteWriter writer(&record);
+  writer.WriteVarint(kReadRowsHeader);
+  writer.WriteVarint(kMeasurementsMarker);
+  WriteMeasurements(frame.measurements(), writer);
+  chunk.insert(0, record);
+}
+
 class FragmentProgram : public access::LoadedProgram {
  public:
   explicit FragmentProgram(DecodedFragment decoded)
@@ -84,6 +93,7 @@ class FragmentProgram : public access::LoadedProgram {
                                                                   : WriteRows(frame));
     }
     if (fragment_.action != Action::kInsert) reporter.ReportRows(frame, context.GetOutput());
+    if (!frame.measurements().empty()) ReportMeasurements(frame, context.GetOutput());
     if (evaluation.HasDiagnostics()) {
       ByteWriter writer(&context.GetOutput());
       writer.WriteVarint(kWarningsHeader);

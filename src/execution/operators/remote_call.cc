@@ -107,10 +107,12 @@ Fragment MakeBatchFragment(const plan::Remote& remote) {
 std::optional<uint64_t> ReadRecordHeader(ByteReader& reader, Frame& frame) {
   const uint64_t header = reader.ReadVarint();
   if (header >= kFirstRowHeader) return header - kFirstRowHeader;
-  if (header == kReadRowsHeader) {
-    frame.channel()->read_row_count() += reader.ReadVarint() - 1;
-  } else {
+  if (header != kReadRowsHeader) {
     frame.evaluation().ReadDiagnostics(reader);
+  } else if (const uint64_t count = reader.ReadVarint(); count != kMeasurementsMarker) {
+    frame.channel()->read_row_count() += count - 1;
+  } else {
+    ReadMeasurements(reader, frame.measurements());
   }
   return std::nullopt;
 }

@@ -29,6 +29,8 @@ class ReadContext : public access::ProgramContext, public ReadController {
   // Adds the view of the next target. Its controller is this run.
   void AddView(const RowView& view) { partitions_.emplace_back(view, this); }
 
+  void set_clock(const io::Clock* clock) { program_clock_ = clock; }
+
   // Returns the index of a target whose row store has reported damage.
   std::optional<size_t> FindDamagedTarget() const;
 
@@ -42,6 +44,7 @@ class ReadContext : public access::ProgramContext, public ReadController {
     return call_->targets[index].arguments;
   }
   std::string& GetOutput() override { return *output_; }
+  const io::Clock* GetClock() const override { return program_clock_; }
   Status CountComputedRows(size_t row_count) final {
     step_count_ += row_count;
     return FlushOutputIfFull();
@@ -97,6 +100,7 @@ class ReadContext : public access::ProgramContext, public ReadController {
   };
 
   const Call* call_;
+  const io::Clock* program_clock_ = nullptr;
   std::string* output_;
   List<ReadOnlyAccess> partitions_;
 };

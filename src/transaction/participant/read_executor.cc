@@ -425,6 +425,7 @@ class ReadExecutor::ReadOperation final : public Operation,
       run.AddView(
           snapshot_->CreateView(call_->targets[i].partition.id, mode, own_writes_[i].get(), &run));
     }
+    run.set_clock(shard_.environment.clock);
     Status status = (*program_->code)->Run(run);
     step_count_ = run.step_count();
     damaged_target_ = run.FindDamagedTarget();
@@ -622,6 +623,7 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
     Peer& peer, const Read& call, const CachedProgram& program,
     std::optional<storage::MissingBlock>* missing_block) {
   BoundedRun run(&call, &inline_output_, shard_->options.max_inline_step_count);
+  run.set_clock(shard_->environment.clock);
   absl::InlinedVector<Partition*, 16> partitions;
   // The present state is read at the earliest timestamp that includes all known commits, which
   // leaves out nearly all records in flight.

@@ -59,6 +59,7 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   Status CountComputedRows(size_t row_count) override;
   Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
 
+  const io::Clock* GetClock() const override { return shard_.environment.clock; }
   StatusOr<const io::Environment*> GetSpillEnvironment() override { return &shard_.environment; }
 
   PartitionId GetPartitionId() const override { return partition_.id(); }

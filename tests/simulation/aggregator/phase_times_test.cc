@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 using ::testing::AllOf;
 using ::testing::HasSubstr;
+using ::testing::Not;
 using ::testing::StartsWith;
 
 class PhaseTimesTest : public ClusterFixture {
@@ -51,7 +52,7 @@ class PhaseTimesTest : public ClusterFixture {
 
   // Reads the answer of `client_`, and sets `fields_` to its line of the slow log.
   void FinishStatement() {
-    EXPECT_THAT(client_->ReadAnswer(), ::testing::Not(StartsWith("ERROR")));
+    EXPECT_THAT(client_->ReadAnswer(), Not(StartsWith("ERROR")));
     for (const std::string& line : log_->last_formatted()) {
       if (line.find("slow query:") == std::string::npos) continue;
       fields_.clear();
@@ -103,8 +104,7 @@ TEST_F(PhaseTimesTest, LockWaitNamesItsPartitionAmongSeveral) {
   const auto holder = Connect(0);
   for (const std::string_view text : {kUpdate, {"UPDATE items SET stock = stock * 2"}}) {
     ASSERT_EQ(holder->Query("BEGIN"), "OK");
-    ASSERT_THAT(holder->Query(fmt::format("{} FOR UPDATE", kRead)),
-                ::testing::Not(StartsWith("ERROR")));
+    ASSERT_THAT(holder->Query(fmt::format("{} FOR UPDATE", kRead)), Not(StartsWith("ERROR")));
     Execute("BEGIN");
     client_->SendQuery(text);
     cluster_->RunFor(kDelay);
@@ -197,6 +197,32 @@ TEST_F(PhaseTimesTest, LeavesReportNothingBeforeTheUpgradeIsFinalized) {
   PauseBriefly(*replica_);
   RunStatement(kUpdate);
   ExpectDelayIn("replication");
+}
+
+TEST_F(PhaseTimesTest, ExplainAnalyzeMeasuresTheOperatorsOfBothTiers) {
+  StartShop({.cluster_version = cluster_version::kSafetyFixes});
+  // The scan is long enough for batches.
+  Execute(
+      "INSERT INTO items SELECT 100 * a.id + b.id + 10000 * c.id, b.id FROM items a, items b, "
+      "items c WHERE c.id <= 4");
+  const std::string_view query = "SELECT SUM(stock) FROM items WHERE stock > 30";
+  EXPECT_THAT(Query(fmt::format("EXPLAIN ANALYZE {}", query)),
+              AllOf(HasSubstr("(actual rows=4 loops=1"), Not(HasSubstr("rows=256"))));
+  Execute("FINALIZE UPGRADE");
+  PauseBriefly(*primary_);
+  const std::string plan = Query(fmt::format("EXPLAIN ANALYZE {}", query));
+  for (const char* pattern :
+       {R"(^Aggregate final[^;]* \(actual rows=1 loops=1 microseconds=[78]\d{4}\);)",
+        R"(Remote[^;]* \(actual rows=4 loops=1 [^;]* leaf_queue_microseconds=[78]\d{4})",
+        R"(Aggregate partial[^;]* \(actual rows=4 loops=4 microseconds=\d{1,3}\))",
+        R"(Scan items[^;]* \(actual rows=256 loops=8 )",
+        R"(Total rows=1 rows_read=4128 [^;]* leaf_queue_microseconds=[78]\d{4})"}) {
+    EXPECT_TRUE(RE2::PartialMatch(plan, pattern)) << pattern << " is not in " << plan;
+  }
+  // The limit leaves the output of the leaves unread.
+  EXPECT_TRUE(
+      RE2::PartialMatch(Query("EXPLAIN ANALYZE SELECT id FROM items ORDER BY stock LIMIT 2"),
+                        R"(Scan items[^;]* \(actual rows=4128 loops=8 )"));
 }
 
 TEST_F(PhaseTimesTest, StatisticsHavePercentilesPhasesAndAccounts) {
