@@ -39,4 +39,4 @@ index, and the scan as a competitor of a wide index range. The factor 14 for a f
 ## Open
 
 An `OR` of global unique keys, a date against a number, and a locking `LIKE` on a global index still scan. So do integers against texts in `IN` and `EXISTS`, and
-`IN` below `OR` or in the select list. `ANY` and `ALL` compare all pairs. A `LIMIT` does not pass into a sorted derived table, and some groupings lack a loose index scan.
+`IN` in the select list, or with a nullable column below `OR`. Some groupings lack a loose index scan, and `DISTINCT` over a join is no semi-join.

@@ -30,6 +30,46 @@ ExpressionList GetOutputReferences(const LogicalQuery& query) {
   return references;
 }
 
+// Returns the aggregate of the rows that decides the comparison `node` with ANY or ALL.
+std::optional<FunctionId> FindDecidingExtremum(const sql::Expression& node) {
+  const bool is_less = node.op == Operator::kLess || node.op == Operator::kLessOrEqual;
+  if (!is_less && node.op != Operator::kGreater && node.op != Operator::kGreaterOrEqual) {
+    return std::nullopt;
+  }
+  return is_less != node.is_all ? FunctionId::kMax : FunctionId::kMin;
+}
+
+// Returns whether comparisons with `operand` order the values of `column` as MIN() and MAX() do.
+bool ComparesInOwnOrder(const Expression& column, const Expression& operand) {
+  const DataType& type = column->type();
+  const DataType& other = operand->type();
+  if (type.IsNumeric())
+    return other.IsNumeric() && type.id != TypeId::kYear && type.id != TypeId::kBit;
+  if (type.id == TypeId::kDate || type.id == TypeId::kDateTime) return other.HasDate();
+  const StatusOr<DataType> comparison = expression::GetComparisonType(*column, *operand);
+  return logical::IsPlainText(type) && logical::IsPlainText(other) && comparison.ok() &&
+         comparison->collation == type.collation;
+}
+
+// Returns a block with one row for the `extremum` of the only output of `query` if that has a
+// value, and one with NULL if it has a NULL. ANY and ALL give the same result for these rows.
+StatusOr<LogicalQueryPointer> ReduceToExtremum(const LogicalQueryPointer& query,
+                                               FunctionId extremum, SlotTable& slots) {
+  const Output& output = query->outputs[0];
+  const Expression column = MakeOutputReference(output);
+  auto block = std::make_shared<LogicalQuery>();
+  block->from.sources.push_back(MakeDerivedSource(query));
+  block->is_grouped = true;
+  TL_ASSIGN_OR_RETURN(block->group_keys.emplace_back(), MakeCall(FunctionId::kIsNull, {column}));
+  TL_ASSIGN_OR_RETURN(expression::AggregatePtr function,
+                      expression::MakeAggregate({.function = extremum, .arguments = {column}}));
+  const DataType type = function->type();
+  const Slot slot = slots.Add(type, "extremum", column->coercibility());
+  block->aggregates.push_back({slot, std::move(function)});
+  block->outputs.push_back({slots.MakeReference(slot), slot, {.name = "extremum", .type = type}});
+  return block;
+}
+
 }  // namespace
 
 const LogicalQuery* FindVolatileFields(const LogicalSubquery& subquery) {
@@ -110,6 +150,13 @@ StatusOr<Expression> SubqueryBinder::BindQuantified(const sql::Expression& node,
   for (size_t i = 0; i < right.size(); ++i) {
     if (declared_types[i] == right[i]->type()) continue;
     TL_ASSIGN_OR_RETURN(right[i], MakeQuotient(right[i], declared_types[i]));
+  }
+  if (const std::optional<FunctionId> extremum = FindDecidingExtremum(node);
+      extremum && left.size() == 1 && right.size() == 1 && subquery.outer_slots.empty() &&
+      IsColumn(right[0]) && ComparesInOwnOrder(right[0], left[0])) {
+    TL_ASSIGN_OR_RETURN(subquery.query,
+                        ReduceToExtremum(subquery.query, *extremum, statement_.slots));
+    right = GetOutputReferences(*subquery.query);
   }
   TL_ASSIGN_OR_RETURN(const LogicalQueryPointer volatile_fields, ExtractVolatileFields({&left, 1}));
   const bool is_not_in = node.is_all && node.op == Operator::kNotEqual;

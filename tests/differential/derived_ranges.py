@@ -54,6 +54,22 @@ def generate_boolean(generator: random.Random, tables: str, depth: int) -> str:
     return f"{generator.choice(['', 'NOT '])}({first} {generator.choice(['AND', 'OR'])} {second})"
 
 
+def generate_subquery_searches(generator: random.Random) -> Iterator[str]:
+    outer, inner = generator.choices(["id", "low", "high"], k=2)
+    rows = f"SELECT m.{inner} FROM n m WHERE {generate_comparison(generator, 'm')}"
+    relation = generator.choice(["<", "<=", ">", ">="])
+    quantifier = generator.choice(["ANY", "ALL"])
+    yield f"SELECT id FROM n WHERE {outer} {relation} {quantifier} ({rows})"
+    yield (
+        f"SELECT id, s {relation} {quantifier} (SELECT s FROM t0 WHERE id < {generator.randrange(5)})"
+        " FROM t0"
+    )
+    yield f"SELECT id FROM n WHERE id IN (3, 9, 20) AND (low < 9 OR {outer} IN ({rows}))"
+    limit = f"LIMIT {generator.choice(['0', '3', '4, 5', '30, 18446744073709551615'])}"
+    yield f"SELECT * FROM (SELECT id, low FROM n ORDER BY {outer} DESC, id) sorted {limit}"
+    yield f"SELECT COUNT(*) FROM (SELECT id FROM n UNION ALL {rows} {limit}) first_rows"
+
+
 def generate_number_searches(generator: random.Random) -> Iterator[str]:
     for depth in [0, 1, 2] * 10:
         yield f"SELECT id FROM n WHERE NOT ({generate_boolean(generator, 'n', depth)})"
@@ -70,6 +86,7 @@ def generate_number_searches(generator: random.Random) -> Iterator[str]:
             f"SELECT n.id, m.id FROM n LEFT JOIN n m ON m.low {relation} n.high"
             f" WHERE m.{absent} IS NULL AND {generate_comparison(generator, 'n')}"
         )
+        yield from generate_subquery_searches(generator)
     for column in ["text", "fraction", "natural_number"]:
         yield f"SELECT id FROM n WHERE id IN (SELECT {column} FROM imports)"
         yield f"SELECT id FROM n WHERE (id, low) IN (SELECT {column}, id FROM imports)"

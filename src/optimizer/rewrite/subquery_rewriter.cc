@@ -61,28 +61,31 @@ void SubqueryRewriter::RewriteConditions(JoinGroup& group, const OrderRequest& o
   const double max_key_count = std::min(
       row_count / 10, order.has_limit ? kMaxRowCountBeforeLimit : kTableRowCount / kFanOutCost);
   for (const Expression& condition : ExpressionList(group.conditions)) {
-    const bool is_negated = condition->IsCall(FunctionId::kNot);
-    const Expression& node = is_negated ? condition->arguments()[0] : condition;
-    if (!IsSubquery(node) || !statement_.ChargeWork(group.conditions.size() / 16).ok()) continue;
+    if (!condition->HasAny(kUsesSubqueries) ||
+        !statement_.ChargeWork(group.conditions.size() / 16).ok()) {
+      continue;
+    }
     JoinGroup rest = group;
     std::erase(rest.conditions, condition);
-    if (!is_negated) {
+    if (IsSubquery(condition)) {
       if (group.sources.size() < kMaxSourceCount &&
-          TryDecorrelate(statement_.subqueries[node->index()], max_key_count, order, rest)) {
+          TryDecorrelate(statement_.subqueries[condition->index()], max_key_count, order, rest)) {
         group = std::move(rest);
       }
       continue;
     }
-    double run_count = row_count;
-    if (costs_ != nullptr) {
-      run_count = costs_->ChooseOrder(rest, order).total.row_count;
-      if (order.has_limit) run_count = std::min(run_count, kLimitMargin * order.needed_row_count);
-    }
-    if (Expression exists = TryCorrelate(node, run_count)) {
-      std::ranges::replace(
-          group.conditions, condition,
-          expression::MakeCall(FunctionId::kNot, {std::move(exists)}).value_or(condition));
-    }
+    const auto correlate = [&](const Expression& node) -> Expression {
+      if (!IsSubquery(node) || statement_.subqueries[node->index()].in_operands.empty())
+        return nullptr;
+      double run_count = row_count;
+      if (costs_ != nullptr) {
+        run_count = costs_->ChooseOrder(rest, order).total.row_count;
+        if (order.has_limit) run_count = std::min(run_count, kLimitMargin * order.needed_row_count);
+      }
+      return TryCorrelate(node, run_count);
+    };
+    std::ranges::replace(group.conditions, condition,
+                         expression::Rewrite(condition, correlate).value_or(condition));
   }
 }
 

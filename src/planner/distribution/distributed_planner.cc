@@ -6,6 +6,7 @@
 
 #include "logical/format.h"
 #include "optimizer/rewrite/common_tables.h"
+#include "optimizer/rewrite/limit_pushdown.h"
 #include "optimizer/rewrite/limit_ties.h"
 #include "planner/implicit_order.h"
 
@@ -21,6 +22,7 @@ Status DistributedPlanner::PrepareNewBlocks() {
 
 StatusOr<plan::NodePointer> DistributedPlanner::PlanRoot(const LogicalQuery& query) {
   TL_RETURN_IF_ERROR(PrepareNewBlocks());
+  optimizer::PushLimitsIntoDerivedTables(query, statement_);
   OrderNestedLimitedRows(query, statement_);
   if (!statement_.subqueries.empty()) optimizer::BreakTiesOfRepeatedSubqueries(query, statement_);
   if (costs_ != nullptr) costs_->estimator().AddTables(query);
