@@ -64,7 +64,7 @@ Status ApplyBatch::Commit(StandbyProgress& progress) {
 Status ApplyBatch::AddToTransaction(execution::RepairTransaction& transaction) {
   std::vector<execution::StoredEntry> keys = {{partition_, std::string(kStandbyProgressKey)}};
   for (const auto& [key, increments] : increments_) keys.push_back({partition_, key});
-  TL_ASSIGN_OR_RETURN(auto values, transaction.ReadValues(keys));
+  TL_ASSIGN_OR_RETURN(auto values, transaction.ReadValues(keys, access::LockMode::kExclusive));
   auto value = values.begin();
   if (*value != stored_progress_) {
     return MakeError(errors::kRetryable, "Another attempt applies the log of partition {}",

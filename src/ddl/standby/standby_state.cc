@@ -114,7 +114,8 @@ StatusOr<std::vector<StandbyProgress>> FenceStandbyTasks(const Resources& resour
   const auto fence = [&](PartitionId id,
                          RepairTransaction& transaction) -> StatusOr<StandbyProgress> {
     execution::StoredEntry entry{id, std::string(kStandbyProgressKey)};
-    TL_ASSIGN_OR_RETURN(const auto values, transaction.ReadValues({&entry, 1}));
+    TL_ASSIGN_OR_RETURN(const auto values,
+                        transaction.ReadValues({&entry, 1}, access::LockMode::kExclusive));
     StandbyProgress progress;
     if (const std::optional<std::string>& value = values[0]) {
       TL_ASSIGN_OR_RETURN(progress, catalog::ParseEntry<StandbyProgress>(*value));

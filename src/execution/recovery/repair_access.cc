@@ -66,7 +66,10 @@ class RepairProgram : public access::LoadedProgram {
       case RepairOperation::kScan:
         return ScanRange({std::string(key), std::string(operand)}, arguments.ReadVarint(), context);
       case RepairOperation::kRead: {
-        TL_RETURN_IF_ERROR(partition.Lock(key, access::LockMode::kShared, access::LockWait::kWait));
+        // Release 0.4.1 ignores the operand, and upgrades the lock at the write.
+        const auto mode =
+            operand.empty() ? access::LockMode::kShared : access::LockMode::kExclusive;
+        TL_RETURN_IF_ERROR(partition.Lock(key, mode, access::LockWait::kWait));
         std::string value;
         TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(key, &value));
         return exists ? WriteEntry(key, value, context) : OkStatus();
@@ -198,13 +201,15 @@ StatusOr<std::map<PartitionId, bool>> RepairTransaction::FindPartitionsWithEntri
 }
 
 StatusOr<std::vector<std::optional<std::string>>> RepairTransaction::ReadValues(
-    std::span<const StoredEntry> entries) {
+    std::span<const StoredEntry> entries, access::LockMode mode) {
   std::vector<std::optional<std::string>> values(entries.size());
   if (entries.empty()) return values;
   PartitionArguments arguments;
   std::map<std::pair<PartitionId, std::string>, std::vector<size_t>> indexes;
   for (size_t i = 0; i < entries.size(); ++i) {
-    AppendOperation(RepairOperation::kRead, entries[i].key, "", &arguments[entries[i].partition]);
+    AppendOperation(RepairOperation::kRead, entries[i].key,
+                    mode == access::LockMode::kExclusive ? "x" : "",
+                    &arguments[entries[i].partition]);
     indexes[{entries[i].partition, entries[i].key}].push_back(i);
   }
   const ProgramPointer program = MakeProgram(access::Program::Kind::kWrite);

@@ -42,7 +42,7 @@ class RepairTransaction {
 
   // Locks the keys of `entries`, and returns their present values.
   StatusOr<std::vector<std::optional<std::string>>> ReadValues(
-      std::span<const StoredEntry> entries);
+      std::span<const StoredEntry> entries, access::LockMode mode = access::LockMode::kShared);
 
   // SendWrites() or Finish() sends these, and locks their keys.
   void PutEntry(const StoredEntry& entry);
