@@ -60,10 +60,8 @@ def generate_subquery_searches(generator: random.Random) -> Iterator[str]:
     relation = generator.choice(["<", "<=", ">", ">="])
     quantifier = generator.choice(["ANY", "ALL"])
     yield f"SELECT id FROM n WHERE {outer} {relation} {quantifier} ({rows})"
-    yield (
-        f"SELECT id, s {relation} {quantifier} (SELECT s FROM t0 WHERE id < {generator.randrange(5)})"
-        " FROM t0"
-    )
+    texts = f"SELECT s FROM t0 WHERE id < {generator.randrange(5)}"
+    yield f"SELECT id, s {relation} {quantifier} ({texts}) FROM t0"
     yield f"SELECT id FROM n WHERE id IN (3, 9, 20) AND (low < 9 OR {outer} IN ({rows}))"
     limit = f"LIMIT {generator.choice(['0', '3', '4, 5', '30, 18446744073709551615'])}"
     yield f"SELECT * FROM (SELECT id, low FROM n ORDER BY {outer} DESC, id) sorted {limit}"

@@ -459,9 +459,15 @@ AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjunct
   const auto is_candidate = [](const AccessPath& path) {
     return path.is_ordered || !path.ranges.empty();
   };
-  // A wide range of a secondary index costs more than a scan of the table.
-  const bool competes_with_scan = best.index != 0 && !order.has_limit && !source.has_forced_index &&
-                                  best.route.kind == plan::Route::Kind::kAll;
+  // A wide range of a secondary index costs more than a scan of the table. Only the
+  // histograms can show that, and they say nothing about the values of a join.
+  const auto reads_columns = [](const auto& restriction) {
+    return restriction.second->HasAny(expression::kUsesColumns);
+  };
+  const bool competes_with_scan =
+      best.index != 0 && !order.has_limit && !source.has_forced_index &&
+      best.route.kind == plan::Route::Kind::kAll &&
+      std::ranges::none_of(CollectRestrictions(source, best), reads_columns);
   best.has_competitor =
       !IsPointLookup(source, best) && (std::ranges::count_if(paths, is_candidate) > 1 ||
                                        has_unused_global_index || competes_with_scan);
