@@ -106,6 +106,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Statistics and costs](design/statistics.md)
 - [An LSM tree of our own beside RocksDB](design/storage-engine.md)
 - [Refills, dropped data and queues in RocksDB](design/storage-recovery.md)
+- [Stored programs](design/stored-programs.md)
 - [Table locks](design/table-locks.md)
 - [One dependency graph and one validator for published tables](design/table-validator.md)
 - [One executor for the data passes of jobs](design/task-executor.md)

@@ -87,7 +87,7 @@ std::map<std::string, std::string> CreateInitialCatalogEntries(std::string_view 
   Account::Grant& grant = *root.add_grants();
   grant.set_database(std::string(kAnyObject));
   grant.set_table(std::string(kAnyObject));
-  grant.set_privileges(privilege::kAll | privilege::kGrantOption);
+  SetGrantPrivileges(privilege::kAll | privilege::kGrantOption, grant);
   return {{MakeAccountKey(root.name(), root.host()), catalog::SerializeEntry(root)}};
 }
 

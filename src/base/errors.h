@@ -3,7 +3,7 @@
 
 #include "base/status.h"
 
-// Every error code of the server, in the order of the numbers. Those below 60000 are MySQL's.
+// Every error code of the server, in the order of the numbers. Those below 50000 are MySQL's.
 namespace twinleaf::errors {
 
 inline constexpr ErrorCode kDatabaseExists{1007, "HY000"};
@@ -134,35 +134,76 @@ inline constexpr ErrorCode kUnknownTimeZone{1298, "HY000"};
 inline constexpr ErrorCode kSkippedTimestamp{1299, "HY000"};
 inline constexpr ErrorCode kInvalidCharacterString{1300, "HY000"};
 inline constexpr ErrorCode kResultTooLarge{1301, "HY000"};
+inline constexpr ErrorCode kRoutineInRoutine{1303, "2F003"};
+inline constexpr ErrorCode kRoutineExists{1304, "42000"};
 inline constexpr ErrorCode kUnknownSavepoint{1305, "42000"};
 inline constexpr ErrorCode kUnknownFunction{1305, "42000"};
+inline constexpr ErrorCode kUnknownRoutine{1305, "42000"};
+inline constexpr ErrorCode kUnknownLabel{1308, "42000"};
+inline constexpr ErrorCode kDuplicateLabel{1309, "42000"};
+inline constexpr ErrorCode kEndLabelMismatch{1310, "42000"};
+inline constexpr ErrorCode kResultSetNotAllowed{1312, "0A000"};
+inline constexpr ErrorCode kReturnOutsideFunction{1313, "42000"};
+inline constexpr ErrorCode kStatementNotAllowedInProgram{1314, "0A000"};
 inline constexpr ErrorCode kInterrupted{1317, "70100"};
+inline constexpr ErrorCode kRoutineArgumentCount{1318, "42000"};
+inline constexpr ErrorCode kUnknownCondition{1319, "42000"};
+inline constexpr ErrorCode kFunctionWithoutReturn{1320, "42000"};
+inline constexpr ErrorCode kFunctionEndedWithoutReturn{1321, "2F005"};
+inline constexpr ErrorCode kCursorWithInto{1323, "42000"};
+inline constexpr ErrorCode kUnknownCursor{1324, "42000"};
+inline constexpr ErrorCode kCursorIsOpen{1325, "24000"};
+inline constexpr ErrorCode kCursorIsClosed{1326, "24000"};
+inline constexpr ErrorCode kUndeclaredVariable{1327, "42000"};
+inline constexpr ErrorCode kFetchCountMismatch{1328, "HY000"};
 inline constexpr ErrorCode kNoData{1329, "02000"};
+inline constexpr ErrorCode kDuplicateParameter{1330, "42000"};
+inline constexpr ErrorCode kDuplicateVariable{1331, "42000"};
+inline constexpr ErrorCode kDuplicateCondition{1332, "42000"};
+inline constexpr ErrorCode kDuplicateCursor{1333, "42000"};
+inline constexpr ErrorCode kStatementNotAllowedInFunction{1336, "0A000"};
+inline constexpr ErrorCode kLateVariableDeclaration{1337, "42000"};
+inline constexpr ErrorCode kLateCursorDeclaration{1338, "42000"};
+inline constexpr ErrorCode kCaseNotFound{1339, "20000"};
 inline constexpr ErrorCode kWrongObject{1347, "HY000"};
+inline constexpr ErrorCode kVariableInView{1351, "HY000"};
 inline constexpr ErrorCode kTemporaryTableInView{1352, "HY000"};
 inline constexpr ErrorCode kColumnListMismatch{1353, "HY000"};
 inline constexpr ErrorCode kInvalidView{1356, "HY000"};
+inline constexpr ErrorCode kRoutineChangeInRoutine{1357, "HY000"};
 inline constexpr ErrorCode kUnknownTrigger{1360, "HY000"};
 inline constexpr ErrorCode kNoDefaultValue{1364, "HY000"};
 inline constexpr ErrorCode kDivisionByZero{1365, "22012"};
 inline constexpr ErrorCode kIncorrectColumnValue{1366, "HY000"};
 inline constexpr ErrorCode kIllegalValue{1367, "22007"};
+inline constexpr ErrorCode kRoutineAccessDenied{1370, "42000"};
 inline constexpr ErrorCode kNoBinaryLog{1381, "HY000"};
 inline constexpr ErrorCode kTooManyPlaceholders{1390, "HY000"};
 inline constexpr ErrorCode kAccountOperationFailed{1396, "HY000"};
+inline constexpr ErrorCode kNoSuchRoutineGrant{1403, "42000"};
 inline constexpr ErrorCode kDataTooLong{1406, "22001"};
+inline constexpr ErrorCode kInvalidSqlState{1407, "42000"};
 inline constexpr ErrorCode kIncorrectFunctionValue{1411, "HY000"};
 inline constexpr ErrorCode kTableDefinitionChanged{1412, "HY000"};
+inline constexpr ErrorCode kDuplicateHandler{1413, "42000"};
+inline constexpr ErrorCode kOutputArgumentNotVariable{1414, "42000"};
+inline constexpr ErrorCode kResultSetInFunction{1415, "0A000"};
 inline constexpr ErrorCode kNoOpenCursor{1421, "HY000"};
+inline constexpr ErrorCode kCommitInFunction{1422, "HY000"};
+inline constexpr ErrorCode kRecursiveFunction{1424, "HY000"};
 inline constexpr ErrorCode kScaleTooBig{1425, "42000"};
 inline constexpr ErrorCode kPrecisionTooBig{1426, "42000"};
 inline constexpr ErrorCode kScaleAbovePrecision{1427, "42000"};
 inline constexpr ErrorCode kNestingTooDeep{1436, "HY000"};
 inline constexpr ErrorCode kDisplayWidthTooBig{1439, "42000"};
 inline constexpr ErrorCode kDateTimeOverflow{1441, "22008"};
+inline constexpr ErrorCode kTableUsedByCaller{1442, "HY000"};
+inline constexpr ErrorCode kRecursivePreparedStatement{1444, "HY000"};
 inline constexpr ErrorCode kUnknownDefiner{1449, "HY000"};
 inline constexpr ErrorCode kRowIsReferenced{1451, "23000"};
 inline constexpr ErrorCode kNoReferencedRow{1452, "23000"};
+inline constexpr ErrorCode kRoutineRecursionLimit{1456, "HY000"};
+inline constexpr ErrorCode kInvalidRoutineName{1458, "42000"};
 inline constexpr ErrorCode kTooManyStatements{1461, "42000"};
 inline constexpr ErrorCode kRecursiveView{1462, "HY000"};
 inline constexpr ErrorCode kSequenceExhausted{1467, "HY000"};
@@ -173,11 +214,20 @@ inline constexpr ErrorCode kIndexNeededByForeignKey{1553, "HY000"};
 inline constexpr ErrorCode kTransactionInProgress{1568, "25001"};
 inline constexpr ErrorCode kArgumentCount{1582, "42000"};
 inline constexpr ErrorCode kIncorrectParameters{1583, "42000"};
+inline constexpr ErrorCode kDuplicateConditionItem{1641, "42000"};
+inline constexpr ErrorCode kSignaledWarning{1642, "01000"};
+inline constexpr ErrorCode kSignaledNotFound{1643, "02000"};
+inline constexpr ErrorCode kSignaledException{1644, "HY000"};
+inline constexpr ErrorCode kResignalWithoutHandler{1645, "0K000"};
+inline constexpr ErrorCode kSignalWithoutSqlState{1646, "HY000"};
+inline constexpr ErrorCode kConditionItemTooLong{1648, "HY000"};
 inline constexpr ErrorCode kUnknownLocale{1649, "HY000"};
 inline constexpr ErrorCode kUnsafeForBinaryLog{1674, "HY000"};
 inline constexpr ErrorCode kResultOutOfRange{1690, "22003"};
+inline constexpr ErrorCode kNonIntegerLimitVariable{1691, "HY000"};
 inline constexpr ErrorCode kTruncatedParent{1701, "42000"};
 inline constexpr ErrorCode kKeyUpdatedUnderTwoAliases{1706, "HY000"};
+inline constexpr ErrorCode kInvalidConditionNumber{1758, "35000"};
 inline constexpr ErrorCode kMalformedGtidSet{1772, "HY000"};
 inline constexpr ErrorCode kReadOnlyTransaction{1792, "25006"};
 inline constexpr ErrorCode kFulltextOnTemporaryTable{1796, "HY000"};
@@ -192,6 +242,7 @@ inline constexpr ErrorCode kMalformedPacket{1835, "HY000"};
 inline constexpr ErrorCode kReadOnlyMode{1836, "HY000"};
 inline constexpr ErrorCode kCorruption{1877, "HY000"};
 inline constexpr ErrorCode kTlsError{2026, "HY000"};
+inline constexpr ErrorCode kStackedDiagnosticsWithoutHandler{3004, "0Z002"};
 inline constexpr ErrorCode kCascadeTooDeep{3008, "HY000"};
 inline constexpr ErrorCode kInvalidLogarithm{3020, "2201E"};
 inline constexpr ErrorCode kStatementTimeout{3024, "HY000"};
@@ -281,6 +332,11 @@ inline constexpr ErrorCode kInvalidCast{3998, "HY000"};
 inline constexpr ErrorCode kRoleCycle{4027, "HY000"};
 inline constexpr ErrorCode kIdleTimeout{4031, "HY000"};
 inline constexpr ErrorCode kMissingParentKey{6125, "HY000"};
+
+// MySQL leaves the numbers from 50000 to 51999 to other software.
+
+// A CALL has committed something, and a later statement of it has failed with kRetryable.
+inline constexpr ErrorCode kCallPartlyCommitted{50001, "HY000"};
 
 // Codes from 60000 stay inside the cluster and never reach a client. access::RetryReason has 60003,
 // 60011, 60029, 60082 and the numbers from 60100.

@@ -43,6 +43,7 @@ void BindingState::RecordTableUse(const sql::TableName& name, TableOperation ope
   if (found == uses.end()) found = uses.insert(found, std::move(use));
   if (alias.empty()) alias = name.name;
   if (std::ranges::count(found->aliases, alias) == 0) found->aliases.emplace_back(alias);
+  if (is_in_invoker_view) RecordDefinerUse(name, operation);
 }
 
 void BindingState::RecordDefinerUse(const sql::TableName& name, TableOperation operation) {

@@ -58,7 +58,9 @@ struct BindingState {
   std::multimap<std::string, sql::TableName> block_tables = {};
   bool changes_user_locks = false;
   int block_depth = 0;
-  const catalog::View* view = nullptr;  // The innermost one that is being bound.
+  // The innermost view with SQL SECURITY DEFINER that is being bound.
+  const catalog::View* view = nullptr;
+  bool is_in_invoker_view = false;  // Whether the innermost of all views has SQL SECURITY INVOKER.
   int view_depth = 0;
   int stored_expression_depth = 0;
   int expansion_depth = 0;  // Of views and common tables, which are bound again for each use.

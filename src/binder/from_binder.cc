@@ -263,13 +263,16 @@ StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::s
   const std::string_view database = std::exchange(state_.database, view.default_database);
   const Collation collation =
       std::exchange(state_.collation, view.collation.value_or(state_.collation));
-  const catalog::View* outer_view = std::exchange(state_.view, &view);
+  const catalog::View* outer_view =
+      std::exchange(state_.view, view.is_invoker ? state_.view : &view);
+  const bool was_in_invoker_view = std::exchange(state_.is_in_invoker_view, view.is_invoker);
   ++state_.view_depth;
   ++state_.expansion_depth;
   StatusOr<LogicalQueryPointer> query = BindDerivedQuery(*definition, nullptr);
   --state_.expansion_depth;
   --state_.view_depth;
   state_.view = outer_view;
+  state_.is_in_invoker_view = was_in_invoker_view;
   state_.collation = collation;
   state_.database = database;
 

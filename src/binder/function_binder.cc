@@ -9,6 +9,7 @@
 #include "binder/json_scalar.h"
 #include "binder/metadata_collation.h"
 #include "binder/quotient_digits.h"
+#include "binder/stored_function.h"
 #include "binder/variable_binder.h"
 #include "binder/window_binder.h"
 #include "expression/coercion/coercion.h"
@@ -72,6 +73,11 @@ void ConvertStoredPredicates(const sql::ExpressionList& nodes, std::span<Express
 }
 
 StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, Scope& scope) {
+  if (node.window == nullptr && !node.is_distinct && node.order_by.empty()) {
+    TL_ASSIGN_OR_RETURN(Expression stored_call,
+                        TryBindStoredFunction(node, scope, expressions_, state_));
+    if (stored_call != nullptr) return stored_call;
+  }
   if (node.window != nullptr || expression::IsAggregateName(node.name)) {
     TL_ASSIGN_OR_RETURN(Expression result, node.window != nullptr
                                                ? windows_.BindWindowFunction(node, scope)

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "binder/created_text.h"
+#include "binder/type_name.h"
 #include "expression/coercion/coercion.h"
 #include "types/conversion.h"
 #include "types/latin1.h"
@@ -34,6 +36,15 @@ StatusOr<Expression> MakeTemporal(const std::string& text, TypeId id, std::strin
     return expression::MakeCast(MakeString(text, kDefaultCollation), type);
   }
   return MakeError(errors::kIncorrectLiteral, "Incorrect {} value: '{}'", type_name, text);
+}
+
+// Unlike other parameters, it has its declared type, and its collation ranks like a column's.
+StatusOr<Expression> BindProgramVariable(const sql::Expression& node) {
+  TL_ASSIGN_OR_RETURN(const Collation default_collation, FindCollation(node.text));
+  TL_ASSIGN_OR_RETURN(const DataType type, ResolveTypeName(*node.type, default_collation));
+  Expression parameter = expression::MakeParameter(node.parameter_index, type);
+  if (!type.IsString() || type.HasMembers()) return parameter;
+  return ConvertToCollation(parameter, type.collation);
 }
 
 }  // namespace
@@ -82,6 +93,7 @@ StatusOr<Expression> BindParameter(const sql::Expression& node, BindingState& st
   if (index >= state.context.parameters.size()) {
     return MakeError(errors::kInvalidArgument, "Parameter {} has no value", index + 1);
   }
+  if (node.variable_slot) return BindProgramVariable(node);
   if (node.literal_kind == sql::LiteralKind::kHexadecimal) {
     // Only a constant can be both a string and a number.
     state.properties.is_cacheable = false;

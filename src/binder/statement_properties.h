@@ -35,15 +35,20 @@ struct DefinerUse {
   TableUse use;
 };
 
+// The most that the stored functions of a statement, and the routines that they call, can do.
+enum class FunctionEffects : uint8_t { kNoCalls, kComputes, kReadsTables, kWritesTables };
+
 // What the binder finds out about a statement, for privilege checks, locks and the plan cache.
 struct StatementProperties {
   std::vector<TableUse> table_uses;           // Without virtual tables and what is under views.
   std::vector<TableUse> indirect_table_uses;  // The tables and views under views.
-  // What catalog::View::sources lacks: FOR UPDATE in views, and all reads of the grant tables.
+  // What catalog::View::sources lacks: FOR UPDATE in views, all reads of the grant tables, and the
+  // tables of views with SQL SECURITY INVOKER.
   std::vector<DefinerUse> definer_uses;
   std::vector<ParameterType> parameter_types;  // For ParameterStage::kUntyped.
   std::vector<TableId> source_table_ids;  // One for each occurrence of a table, also as a target.
   bool is_cacheable = true;
+  FunctionEffects function_effects = FunctionEffects::kNoCalls;
   bool has_locking_read = false;
   bool has_exclusive_read = false;  // FOR UPDATE
 };

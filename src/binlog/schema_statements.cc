@@ -11,7 +11,9 @@
 
 #include "base/errors.h"
 #include "binlog/mysql_definition.h"
+#include "binlog/sql_mode_flags.h"
 #include "ddl/definitions/mysql_table_copy.h"
+#include "ddl/definitions/routines.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/zoned_checks.h"
@@ -413,6 +415,9 @@ class StatementCollector {
                                                                      {}, GetSyntax()));
     }
     for (const auto& [name, database] : new_.databases()) {
+      for (const auto& [id, routine] : database.routines) AddRoutineStatement(*routine);
+    }
+    for (const auto& [name, database] : new_.databases()) {
       for (const auto& [view_name, view] : database.views) AddViewStatement(view);
     }
     return std::move(statements_);
@@ -474,10 +479,32 @@ class StatementCollector {
       if (new_.FindView(database.name, name) != nullptr) continue;
       AddStatement(database.name, "DROP VIEW IF EXISTS " + QuoteIdentifier(name));
     }
+    for (const auto& [id, routine] : database.routines) {
+      if (new_.FindRoutine(routine->is_function(), database.name, routine->name())) continue;
+      AddStatement(database.name, fmt::format("DROP {} IF EXISTS {}",
+                                              catalog::GetRoutineType(routine->is_function()),
+                                              QuoteIdentifier(routine->name())));
+    }
     for (const auto& [name, table] : database.tables) {
       if (new_.FindTable(table->id) != nullptr || !IsVisible(old_, table->id)) continue;
       AddStatement(database.name, "DROP TABLE " + QuoteIdentifier(name));
     }
+  }
+
+  // One change of the catalog never replaces the body of a routine.
+  void AddRoutineStatement(const catalog::Routine& routine) {
+    const catalog::RoutinePointer old_routine =
+        old_.FindRoutine(routine.is_function(), routine.database(), routine.name());
+    std::string text = ddl::FormatAlterRoutine(routine);
+    if (old_routine == nullptr) {
+      text = ddl::FormatCreateRoutine(routine);
+    } else if (text == ddl::FormatAlterRoutine(*old_routine)) {
+      return;
+    }
+    AddStatement(routine.database(), std::move(text),
+                 {.sql_mode_flags = EncodeSqlMode(routine.sql_mode()),
+                  .connection_collation_id = GetMysqlId(
+                      FindCollation(routine.connection_collation()).value_or(kDefaultCollation))});
   }
 
   void AddAlterStatements(const Table& old_table, const Table& table) {
@@ -552,6 +579,7 @@ class StatementCollector {
 
   bool HaveSameStatement(const catalog::View& left, const catalog::View& right) const {
     return left.query.text() == right.query.text() && left.column_names == right.column_names &&
+           left.is_invoker == right.is_invoker &&
            (!HasSessionSettings() ||
             (left.default_database == right.default_database && left.collation == right.collation));
   }
@@ -611,13 +639,15 @@ class StatementCollector {
     if (HasSessionSettings() && view.collation) {
       settings.connection_collation_id = GetMysqlId(*view.collation);
     }
-    // The log has no accounts, so a replica may lack the definer.
+    // The log has no accounts, so a replica may lack the definer. ALGORITHM tells a channel that
+    // SQL SECURITY INVOKER is not only there for that reason.
     AddStatement(
         uses_other_database ? view.default_database : view.database,
-        fmt::format(
-            "CREATE OR REPLACE DEFINER=`root`@`localhost` SQL SECURITY INVOKER VIEW {} ({}) AS {}",
-            uses_other_database ? QualifyName(view) : QuoteIdentifier(view.name),
-            fmt::join(columns, ","), introspection::FormatViewQuery(view, GetSyntax())),
+        fmt::format("CREATE OR REPLACE {}DEFINER=`root`@`localhost` SQL SECURITY INVOKER VIEW {} "
+                    "({}) AS {}",
+                    view.is_invoker ? "ALGORITHM=UNDEFINED " : "",
+                    uses_other_database ? QualifyName(view) : QuoteIdentifier(view.name),
+                    fmt::join(columns, ","), introspection::FormatViewQuery(view, GetSyntax())),
         settings);
   }
 

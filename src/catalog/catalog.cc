@@ -9,6 +9,7 @@
 #include "catalog/entry_format.h"
 #include "catalog/entry_keys.h"
 #include "catalog/migrations/entry_upgrade.h"
+#include "catalog/routine.h"
 
 namespace twinleaf::catalog {
 namespace {
@@ -18,6 +19,11 @@ std::string MakeDatabaseKey(std::string_view name) {
 }
 
 std::string MakeTableKey(TableId id) { return fmt::format("{}{}", kTablePrefix, id); }
+
+std::string MakeRoutineKey(const Routine& routine) {
+  return MakeObjectKey(kRoutinePrefix, routine.database(),
+                       MakeRoutineId(routine.is_function(), routine.name()));
+}
 
 constexpr std::string_view kDuplicateInfix = "#duplicate_";
 
@@ -56,7 +62,8 @@ StatusOr<View> DecodeView(std::string_view bytes) {
             .creator_host = input.creator_host(),
             .has_unqualified_names = input.has_unqualified_names(),
             .is_creator_current_user = input.is_creator_current_user(),
-            .is_restored = input.is_restored()};
+            .is_restored = input.is_restored(),
+            .is_invoker = input.is_invoker()};
   if (!input.collation().empty()) {
     TL_ASSIGN_OR_RETURN(view.collation, FindCollation(input.collation()));
   }
@@ -112,6 +119,14 @@ StatusOr<CatalogPointer> Catalog::Decode(const topology::CatalogState& state,
       if (known != nullptr && known->query.text() == view.query.text()) view.query = known->query;
       View& entry = database->second.views[view.name];
       entry = std::move(view);
+    } else if (key.starts_with(kRoutinePrefix)) {
+      TL_ASSIGN_OR_RETURN(Routine routine, ParseEntry<Routine>(bytes));
+      const auto database = catalog->databases_.find(routine.database());
+      if (database == catalog->databases_.end()) {
+        return MakeMissingDatabaseError(routine.database(), routine.name());
+      }
+      database->second.routines.emplace(ParseObjectKey(key).second,
+                                        std::make_shared<const Routine>(std::move(routine)));
     } else if (key == kNextIdKey) {
       TL_ASSIGN_OR_RETURN(const auto allocator, ParseEntry<stored::IdAllocator>(bytes));
       catalog->next_id_ = allocator.next_id();
@@ -206,6 +221,14 @@ const View* Catalog::FindView(std::string_view database, std::string_view name) 
   return found == parent->views.end() ? nullptr : &found->second;
 }
 
+RoutinePointer Catalog::FindRoutine(bool is_function, std::string_view database,
+                                    std::string_view name) const {
+  const Database* parent = FindDatabase(database);
+  if (parent == nullptr || parent->routines.empty()) return nullptr;
+  const auto found = parent->routines.find(MakeRoutineId(is_function, name));
+  return found == parent->routines.end() ? nullptr : found->second;
+}
+
 TablePointer Catalog::FindParent(const Table& child, const ForeignKey& key) const {
   TablePointer parent = FindPermanentTable(key.parent_database, key.parent_table);
   // A key that a job is adding has been validated against the job's final definitions.
@@ -279,6 +302,7 @@ void CatalogEditor::PutView(const View& view) {
   output.set_has_unqualified_names(view.has_unqualified_names);
   output.set_is_creator_current_user(view.is_creator_current_user);
   output.set_is_restored(view.is_restored);
+  output.set_is_invoker(view.is_invoker);
   output.set_creator_name(view.creator_name);
   output.set_creator_host(view.creator_host);
   for (const auto& [database, name] : view.sources) {
@@ -286,12 +310,18 @@ void CatalogEditor::PutView(const View& view) {
     source.set_database(database);
     source.set_name(name);
   }
-  PutEntry(MakeViewKey(view.database, view.name), SerializeEntry(output));
+  PutEntry(MakeObjectKey(kViewPrefix, view.database, view.name), SerializeEntry(output));
 }
 
 void CatalogEditor::DeleteView(std::string_view database, std::string_view name) {
-  DeleteEntry(MakeViewKey(database, name));
+  DeleteEntry(MakeObjectKey(kViewPrefix, database, name));
 }
+
+void CatalogEditor::PutRoutine(Routine routine) {
+  PutEntry(MakeRoutineKey(routine), SerializeEntry(routine));
+}
+
+void CatalogEditor::DeleteRoutine(const Routine& routine) { DeleteEntry(MakeRoutineKey(routine)); }
 
 void CatalogEditor::PutEntry(const std::string& key, std::string value) {
   auto& deletes = *change_.mutable_deletes();

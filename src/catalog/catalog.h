@@ -46,16 +46,23 @@ struct View {
   bool is_creator_current_user = false;
   // Set by RESTORE since that version. The creator need not exist unless the view has `sources`.
   bool is_restored = false;
+  // SQL SECURITY INVOKER: its reader needs the privileges on `sources`, instead of its creator.
+  // Since cluster_version::kPeakLoad.
+  bool is_invoker = false;
 };
+
+class Routine;  // routine.h
+using RoutinePointer = std::shared_ptr<const Routine>;
 
 // Names of databases, tables and views are case-sensitive.
 struct Database {
   std::string name;
   // The name of the default collation of new tables.
   std::string collation;
-  // Filled by Catalog from the entries of the tables and views.
+  // Filled by Catalog from the entries of the tables, views and routines.
   NameMap<TablePointer> tables;
   NameMap<View> views;
+  NameMap<RoutinePointer> routines;  // By MakeRoutineId().
 };
 
 struct ForeignKeyReference {
@@ -89,6 +96,8 @@ class Catalog {
   TablePointer FindTemporaryTable(std::string_view database, std::string_view name) const;
   TablePointer FindTable(TableId id) const;
   const View* FindView(std::string_view database, std::string_view name) const;
+  RoutinePointer FindRoutine(bool is_function, std::string_view database,
+                             std::string_view name) const;
 
   // Returns the table that `key` of `child` names, or null if that is missing or fails
   // ValidateReference(), as it can after a RESTORE. No row has a parent then.
@@ -137,9 +146,9 @@ class CatalogEditor {
   // Returns a new TableId or StorageId.
   uint32_t AllocateId();
 
-  // Does not store `database.tables` and `database.views`.
+  // Does not store the tables, views and routines of `database`.
   void PutDatabase(const Database& database);
-  // The same change must delete the tables and views of the database.
+  // The same change must delete those.
   void DeleteDatabase(std::string_view name);
   // The caller increments `table.version` when it changes an existing table.
   void PutTable(const Table& table);
@@ -147,6 +156,8 @@ class CatalogEditor {
   // Ignores a materialized view, which PutTable() stores.
   void PutView(const View& view);
   void DeleteView(std::string_view database, std::string_view name);
+  void PutRoutine(Routine routine);
+  void DeleteRoutine(const Routine& routine);
 
   // The last call for a key wins.
   void PutEntry(const std::string& key, std::string value);

@@ -119,6 +119,7 @@ struct SessionContext {
   std::function<Status()> check_interrupt;
   const SharedStatement* shared_statement = nullptr;
   bool omits_binary_log = false;
+  std::string sql_mode;  // For a new routine.
   // The catalog entries that BACKUP ... WITH ACCOUNTS stores.
   std::map<std::string, std::string> account_entries;
 };
@@ -128,6 +129,7 @@ struct StatementResult {
   // For SHOW WARNINGS, such as error 1050 of CREATE TABLE IF NOT EXISTS.
   std::vector<Status> notes;
   std::vector<Status> warnings;
+  bool has_created_routine = false;
   // The catalog entries that RESTORE ... WITH ACCOUNTS has read.
   std::map<std::string, std::string> account_entries;
 };

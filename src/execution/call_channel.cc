@@ -11,6 +11,15 @@ std::vector<access::Target> MakeTargets(const PartitionArguments& arguments) {
   return targets;
 }
 
+StatusOr<CallResultPointer> CallChannel::CallEnclosing(const ProgramPointer& program,
+                                                       std::string_view shared_arguments,
+                                                       std::span<const access::Target> targets) {
+  ++call_count_;
+  target_count_ += targets.size();
+  has_nested_write_ |= program->kind == access::Program::Kind::kWrite;
+  return enclosing_->Call(program, shared_arguments, targets, /*is_last=*/false);
+}
+
 Status ReadRecords(access::CallResult& result, absl::FunctionRef<Status(ByteReader&)> read_record) {
   const size_t stream_count = result.GetStreamCount();
   for (size_t stream = 0; stream < stream_count; ++stream) {

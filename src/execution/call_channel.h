@@ -53,14 +53,25 @@ class CallChannel {
   // The sum over all calls.
   uint64_t target_count() const { return target_count_; }
 
+  // Makes Call() ignore `is_last`, because a stored function of the statement may call too.
+  void ExpectNestedCalls() { allows_single_call_ = false; }
+  // Makes the calls part of the statement of `enclosing`. A failure then undoes only their writes.
+  void NestInside(CallChannel* enclosing) {
+    enclosing_ = enclosing;
+    savepoint_ = session_->CreateSavepoint();
+  }
+
   // `is_last` promises that no call follows, and that the statement succeeds if a write does.
   StatusOr<CallResultPointer> Call(const ProgramPointer& program, std::string_view shared_arguments,
                                    std::span<const access::Target> targets, bool is_last) {
+    if (enclosing_ != nullptr) [[unlikely]] {
+      return CallEnclosing(program, shared_arguments, targets);
+    }
     const bool is_locked = !table_locks_.empty() && UsesLockedTable(*program, table_locks_);
     if (!has_begun_) {
       has_begun_ = true;
-      options_.is_single_call =
-          is_last && !(is_locked && program->kind == access::Program::Kind::kWrite);
+      options_.is_single_call = is_last && allows_single_call_ &&
+                                !(is_locked && program->kind == access::Program::Kind::kWrite);
       session_->BeginStatement(options_);
     }
     ++call_count_;
@@ -74,11 +85,13 @@ class CallChannel {
   // Returns whether a later call can fail with RetryReason::kSnapshotConflict in ordinary
   // operation.
   bool MayRestart() const {
+    if (enclosing_ != nullptr) return enclosing_->MayRestart();
     return options_.is_restartable && !options_.is_single_call && !session_->IsSnapshotPinned();
   }
 
   // Makes MayRestart() false. Returns false if that is too late, because a call has been made.
   bool TryPreventRestart() {
+    if (enclosing_ != nullptr) return enclosing_->TryPreventRestart();
     if (!has_begun_) options_.is_restartable = options_.restarts_after_deadlock = false;
     return !has_begun_;
   }
@@ -94,10 +107,16 @@ class CallChannel {
 
   // Ends the statement, as DataSession::EndStatement() does.
   Status Finish(Status status) {
+    if (has_nested_write_ && !status.ok())
+      TL_RETURN_IF_ERROR(session_->RollbackToSavepoint(savepoint_));
     return has_begun_ ? session_->EndStatement(std::move(status)) : std::move(status);
   }
 
  private:
+  StatusOr<CallResultPointer> CallEnclosing(const ProgramPointer& program,
+                                            std::string_view shared_arguments,
+                                            std::span<const access::Target> targets);
+
   access::DataSession* session_;
   uint32_t partition_count_;
   access::StatementOptions options_;
@@ -107,6 +126,10 @@ class CallChannel {
   uint64_t target_count_ = 0;
   std::map<uint32_t, std::string> index_patches_;
   bool has_begun_ = false;
+  bool allows_single_call_ = true;
+  bool has_nested_write_ = false;
+  CallChannel* enclosing_ = nullptr;
+  uint64_t savepoint_ = 0;  // Before the calls through `enclosing_`.
 };
 
 }  // namespace twinleaf::execution

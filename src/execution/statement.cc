@@ -150,7 +150,10 @@ class StatementRunner : public CompiledStatement {
     int uncounted_deadlock_count = locks_all_copies_ ? 0 : kUncountedDeadlockCount;
     for (int attempt = 1;; ++attempt) {
       StatusOr<StatementResult> result = RunAttempt(attempt, context, sink);
-      if (result.ok() || !access::GetRetryReason(result.status())) return result;
+      if (result.ok() || !access::GetRetryReason(result.status()) ||
+          context.enclosing_channel != nullptr) {
+        return result;
+      }
       warnings = earlier_warnings;
       context.evaluation->skipped_row_count = 0;
       if (context.undo_side_effects) TL_RETURN_IF_ERROR(context.undo_side_effects());
@@ -174,8 +177,12 @@ class StatementRunner : public CompiledStatement {
                          .timeout = context.timeout,
                          .lock_wait_timeout = context.lock_wait_timeout},
                         table_locks_);
-    Frame frame(layout_, context, channel, is_single_call_);
+    if (context.encloses_statements) channel.ExpectNestedCalls();
+    if (context.enclosing_channel != nullptr) channel.NestInside(context.enclosing_channel);
+    Frame frame(layout_, context, channel, is_single_call_ && !context.encloses_statements);
+    context.channel = &channel;
     StatusOr<StatementResult> result = RunBody(frame, sink);
+    context.channel = nullptr;
     Status status = result.status();
     if (attempt == kMaxAttemptCount) status = ConvertToFinalError(status);
     status = channel.Finish(std::move(status));

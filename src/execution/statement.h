@@ -120,6 +120,8 @@ struct StatementResult {
   uint64_t read_row_count = 0;
 };
 
+class CallChannel;
+
 // What a statement runs with. It owns none of its pointers, and a session can reuse it.
 struct StatementContext {
   access::DataClient* client = nullptr;
@@ -142,6 +144,14 @@ struct StatementContext {
   OperatorMeasurements* measurements = nullptr;  // Optional. For the nodes that have an id.
   // Unless it is empty, an INSERT with VALUES inserts these rows instead of those of its plan.
   std::span<const RowInstance> row_instances;
+
+  // Its functions can run statements that use tables. While it runs, `channel` is that of its
+  // attempt.
+  bool encloses_statements = false;
+  CallChannel* channel = nullptr;
+  // Set if it runs inside the statement of this channel, whose snapshot and commit it shares. It is
+  // then not repeated: each access::RetryReason is left to that statement.
+  CallChannel* enclosing_channel = nullptr;
 
   ClusterVersion active_version = cluster_version::kBaseline;
   Duration timeout = Duration::max();

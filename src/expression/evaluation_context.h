@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -50,6 +51,21 @@ struct StepCost {
 
 class UserLockAccess;
 
+// A call of a stored function.
+struct StoredFunctionCall {
+  // The node's arguments are these four as constants, a NULL of the result type, and `arguments`.
+  static constexpr size_t kResultTypeIndex = 4;
+
+  std::string_view database;
+  std::string_view name;
+  // The definer of the view that has the call, or empty.
+  std::string_view caller_name;
+  std::string_view caller_host;
+  const DataType& result_type;
+  RowView arguments;
+  std::span<const DataType> argument_types;
+};
+
 // What functions read and change in a client's session. Only an aggregator has one.
 class SessionAccess {
  public:
@@ -74,6 +90,8 @@ class SessionAccess {
   // Suspends the statement. Fails if it is killed or times out.
   virtual Status Sleep(Duration duration) = 0;
   virtual UserLockAccess& GetUserLocks() = 0;
+  // Runs statements inside the present one, and so can suspend it.
+  virtual StatusOr<Value> CallStoredFunction(const StoredFunctionCall& call) = 0;
 };
 
 // The state of one run of a statement on one node. Not thread-safe. It owns none of its pointers.

@@ -329,6 +329,8 @@ enum class FunctionId : uint16_t {
   kSimpleCase,
   kSingleRow,
   kStatementTimestamp,
+  kStoredFunction,
+  kStoredFunctionWithEffects,
   kTemporalNumber,
   kTimeInput,
   kTimeItem,

@@ -331,8 +331,8 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone, Syntax syn
 std::string FormatCreateView(const catalog::View& view) {
   const auto [user, host] = GetDefiner(view);
   return fmt::format(
-      "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY DEFINER {}VIEW {} {} AS {}",
-      QuoteIdentifier(user), QuoteIdentifier(host),
+      "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY {} {}VIEW {} {} AS {}",
+      QuoteIdentifier(user), QuoteIdentifier(host), view.is_invoker ? "INVOKER" : "DEFINER",
       view.materialized_table_id == 0 ? "" : HideFromMysql("MATERIALIZED") + " ",
       QuoteIdentifier(view.name), FormatNames(view.column_names, ","), FormatViewQuery(view));
 }

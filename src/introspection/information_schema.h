@@ -48,6 +48,9 @@ enum class SessionTable : uint8_t {
   kFanOutStatements,
 };
 
+// What a user may know of a stored routine.
+enum class RoutineVisibility : uint8_t { kNone, kSignature, kDefinition };
+
 class SessionSource {
  public:
   virtual ~SessionSource() = default;
@@ -63,6 +66,10 @@ class SessionSource {
   virtual bool IsVisible(std::string_view database, std::string_view table) const = 0;
   // The same for the SELECT privilege.
   virtual bool IsReadable(std::string_view database, std::string_view table) const = 0;
+
+  virtual RoutineVisibility GetRoutineVisibility(const catalog::Routine& /*routine*/) const {
+    return RoutineVisibility::kDefinition;
+  }
 
   // Returns whether the database `mysql` is listed, without tables, although the catalog lacks it.
   virtual bool ListsMysqlDatabase() const { return false; }

@@ -42,6 +42,7 @@ constexpr VirtualTable kGrantTables[] = {
      GenerateRows},
     {"tables_priv", "Host Db:name User:name Table_name:name Table_priv Column_priv", GenerateRows},
     {"columns_priv", "Host Db:name User:name Table_name:name Column_name Column_priv"},
+    {"procs_priv", "Host Db:name User:name Routine_name Routine_type Proc_priv", GenerateRows},
     {"role_edges", "FROM_HOST FROM_USER:name TO_HOST TO_USER:name WITH_ADMIN_OPTION", GenerateRows},
     {"default_roles", "HOST USER:name DEFAULT_ROLE_HOST DEFAULT_ROLE_USER:name", GenerateRows},
 };

@@ -101,54 +101,20 @@ std::string FormatExtra(const Column& column, const DefaultDescription& descript
   return fmt::to_string(fmt::join(words, " "));
 }
 
-std::optional<uint32_t> GetDeclaredPrecision(const DataType& type) {
-  constexpr uint32_t kFloatPrecision = 12;
-  constexpr uint32_t kDoublePrecision = 22;
-  constexpr std::array<uint32_t, 5> kIntegerPrecisions = {3, 5, 7, 10, 19};
-  if (!type.IsNumeric() || type.id == TypeId::kYear) return kNull;
-  if (type.id <= TypeId::kBigInt) {
-    return kIntegerPrecisions[static_cast<int>(type.id) - static_cast<int>(TypeId::kTinyInt)] +
-           (type.id == TypeId::kBigInt && type.is_unsigned ? 1 : 0);
-  }
-  if (!type.IsFloatingPoint() || type.scale != kFloatingScale) return type.length;
-  return type.id == TypeId::kFloat ? kFloatPrecision : kDoublePrecision;
-}
-
 void AddColumns(const Table& table, TimeZone time_zone, RowWriter& writer) {
   const std::vector<const Index*> indexes = ListIndexes(table);
   uint32_t ordinal = 0;
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     if (column.is_hidden) continue;
-    const DataType& type = column.type;
-    const CollationInfo& collation = GetCollationInfo(type.collation);
-    const bool is_text = type.IsString() && !type.IsBinaryString();
-    const uint64_t length = type.HasMembers() ? GetDisplayLength(type) : type.length;
-    const bool has_scale = type.IsNumeric() && type.id != TypeId::kYear &&
-                           type.id != TypeId::kBit && type.scale != kFloatingScale;
     const DefaultDescription description = DescribeDefault(column, time_zone);
     writer.AddRow(
-        {kCatalog,
-         table.database,
-         table.name,
-         column.name,
-         ++ordinal,
+        {kCatalog, table.database, table.name, column.name, ++ordinal,
          NullUnless(description.kind != DefaultDescription::Kind::kNone, description.text),
-         FormatBoolean(type.nullable),
-         GetTypeName(type),
-         NullUnless(type.IsString(), length),
-         NullUnless(type.IsString(),
-                    type.id == TypeId::kText ? length : length * collation.max_bytes_per_character),
-         GetDeclaredPrecision(type),
-         NullUnless(has_scale, type.scale),
-         NullUnless(type.IsTemporal() && type.id != TypeId::kDate, type.scale),
-         NullUnless(is_text, collation.character_set_name),
-         NullUnless(is_text, collation.name),
-         FormatType(type),
-         GetColumnKey(table, indexes, position),
-         FormatExtra(column, description),
-         "select,insert,update,references",
-         column.comment,
+         FormatBoolean(column.type.nullable)},
+        column.type,
+        {GetColumnKey(table, indexes, position), FormatExtra(column, description),
+         "select,insert,update,references", column.comment,
          EscapeExpression(FormatGeneration(column))});
   }
 }
@@ -296,7 +262,8 @@ void GenerateViews(MetadataSource& source, RowWriter& writer) {
     const auto [user, host] = GetDefiner(*view);
     const bool is_readable = source.session().IsReadable(view->database, view->name);
     writer.AddRow({kCatalog, view->database, view->name, is_readable ? FormatViewQuery(*view) : "",
-                   "NONE", "NO", fmt::format("{}@{}", user, host), "DEFINER",
+                   "NONE", "NO", fmt::format("{}@{}", user, host),
+                   view->is_invoker ? "INVOKER" : "DEFINER",
                    GetCollationInfo(kDefaultCollation).character_set_name,
                    GetCollationInfo(view->collation.value_or(kDefaultCollation)).name});
   }
@@ -375,15 +342,6 @@ constexpr VirtualTable kSchemaTables[] = {
     {"EVENTS",
      "EVENT_CATALOG:name EVENT_SCHEMA:name EVENT_NAME DEFINER TIME_ZONE EVENT_TYPE EXECUTE_AT:time "
      "INTERVAL_VALUE INTERVAL_FIELD STARTS:time ENDS:time STATUS EVENT_COMMENT"},
-    {"ROUTINES",
-     "SPECIFIC_NAME ROUTINE_CATALOG:name ROUTINE_SCHEMA:name ROUTINE_NAME ROUTINE_TYPE DATA_TYPE "
-     "DTD_IDENTIFIER ROUTINE_DEFINITION SECURITY_TYPE CREATED:time LAST_ALTERED:time "
-     "ROUTINE_COMMENT "
-     "DEFINER"},
-    {"PARAMETERS",
-     "SPECIFIC_CATALOG:name SPECIFIC_SCHEMA:name SPECIFIC_NAME ORDINAL_POSITION:int PARAMETER_MODE "
-     "PARAMETER_NAME DATA_TYPE CHARACTER_MAXIMUM_LENGTH:int CHARACTER_OCTET_LENGTH:int "
-     "NUMERIC_PRECISION:int NUMERIC_SCALE:int DATETIME_PRECISION:int DTD_IDENTIFIER ROUTINE_TYPE"},
     {"LIBRARIES", "LIBRARY_CATALOG:name LIBRARY_SCHEMA:name LIBRARY_NAME"},
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "ddl/definitions/change_builder.h"
+#include "ddl/definitions/routines.h"
 #include "ddl/definitions/view_qualifier.h"
 #include "introspection/definition_text.h"
 #include "introspection/dumped_constraints.h"
@@ -27,6 +28,8 @@ struct Projection {
   std::string table;
   std::string columns = "*";
   bool is_sorted_by_first_column = false;
+  std::string where_clause = {};
+  size_t like_column_index = 0;
 };
 
 std::string FormatColumnsProjection(bool is_full) {
@@ -80,9 +83,19 @@ Projection GetProjection(const sql::ShowStatement& show, const std::string& data
       return {"EVENTS", "EVENT_SCHEMA `Db`, EVENT_NAME `Name`, DEFINER `Definer`, STATUS `Status`"};
     case Kind::kProcedureStatus:
     case Kind::kFunctionStatus:
-      return {"ROUTINES",
-              "ROUTINE_SCHEMA `Db`, ROUTINE_NAME `Name`, ROUTINE_TYPE `Type`, DEFINER "
-              "`Definer`, ROUTINE_COMMENT `Comment`"};
+      return {
+          .table = "ROUTINES",
+          .columns =
+              "ROUTINE_SCHEMA `Db`, ROUTINE_NAME `Name`, ROUTINE_TYPE `Type`, "
+              "EXTERNAL_LANGUAGE `Language`, DEFINER `Definer`, CAST(LAST_ALTERED AS DATETIME) "
+              "`Modified`, "
+              "CAST(CREATED AS DATETIME) `Created`, SECURITY_TYPE `Security_type`, ROUTINE_COMMENT "
+              "`Comment`, "
+              "CHARACTER_SET_CLIENT `character_set_client`, COLLATION_CONNECTION "
+              "`collation_connection`, DATABASE_COLLATION `Database Collation`",
+          .where_clause = fmt::format(" WHERE ROUTINE_TYPE = '{}'",
+                                      catalog::GetRoutineType(show.kind == Kind::kFunctionStatus)),
+          .like_column_index = 1};
     case Kind::kCharacterSets:
       return {"CHARACTER_SETS",
               "CHARACTER_SET_NAME `Charset`, DESCRIPTION `Description`, "
@@ -131,18 +144,19 @@ StatusOr<sql::QueryPointer> BuildFilteredQuery(const sql::ShowStatement& show,
                                                const Projection& projection) {
   const catalog::TablePointer table = FindVirtualTable("information_schema", projection.table);
   if (table == nullptr) return MakeUnsupportedError("SHOW " + projection.table);
-  TL_ASSIGN_OR_RETURN(
-      const sql::QueryPointer parsed,
-      sql::ParseQuery(fmt::format("SELECT * FROM (SELECT {} FROM information_schema.{}) AS shown{}",
-                                  projection.columns, table->name,
-                                  projection.is_sorted_by_first_column ? " ORDER BY 1" : "")));
+  TL_ASSIGN_OR_RETURN(const sql::QueryPointer parsed,
+                      sql::ParseQuery(fmt::format(
+                          "SELECT * FROM (SELECT {} FROM information_schema.{}{}) AS shown{}",
+                          projection.columns, table->name, projection.where_clause,
+                          projection.is_sorted_by_first_column ? " ORDER BY 1" : "")));
   auto query = std::make_shared<sql::Query>(*parsed);
   auto& select = std::get<sql::Select>(query->body);
   query->limit = show.limit;
   select.where = show.where;
   if (show.like.has_value()) {
-    const sql::SelectItem& first = std::get<sql::Select>(select.from->query->body).items.front();
-    const std::string& column = first.has_alias ? first.name : table->columns.front().name;
+    const sql::SelectItem& item =
+        std::get<sql::Select>(select.from->query->body).items[projection.like_column_index];
+    const std::string& column = item.has_alias ? item.name : table->columns.front().name;
     TL_ASSIGN_OR_RETURN(select.where,
                         sql::ParseExpression(fmt::format("{} LIKE {}", sql::QuoteIdentifier(column),
                                                          QuoteString(*show.like))));
@@ -152,12 +166,12 @@ StatusOr<sql::QueryPointer> BuildFilteredQuery(const sql::ShowStatement& show,
 
 // Takes pairs of a column name and its value.
 StatusOr<sql::QueryPointer> BuildConstantQuery(
-    std::initializer_list<std::pair<std::string_view, std::string_view>> cells) {
+    std::initializer_list<std::pair<std::string_view, std::optional<std::string_view>>> cells) {
   std::vector<std::string> items;
   for (const auto& [name, value] : cells) {
     // mysqldump reads a definition without a conversion, and loads it as UTF-8.
-    items.push_back(
-        fmt::format("_utf8mb4{} AS {}", QuoteString(value), sql::QuoteIdentifier(name)));
+    items.push_back(fmt::format("{} AS {}", value ? "_utf8mb4" + QuoteString(*value) : "NULL",
+                                sql::QuoteIdentifier(name)));
   }
   return sql::ParseQuery(fmt::format("SELECT {}", fmt::join(items, ", ")));
 }
@@ -233,17 +247,41 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
                                                         Syntax::kPortable, hidden))}});
 }
 
+StatusOr<sql::QueryPointer> BuildCreateRoutineQuery(bool is_function, const sql::TableName& name,
+                                                    const MetadataSource& source) {
+  const catalog::RoutinePointer routine =
+      source.catalog().FindRoutine(is_function, name.database, name.name);
+  const RoutineVisibility visibility =
+      routine ? source.session().GetRoutineVisibility(*routine) : RoutineVisibility::kNone;
+  if (visibility == RoutineVisibility::kNone) {
+    return MakeError(errors::kUnknownRoutine, "{} {} does not exist",
+                     catalog::GetRoutineType(is_function), name.name);
+  }
+  std::optional<std::string> text;
+  if (visibility == RoutineVisibility::kDefinition) text = ddl::FormatCreateRoutine(*routine);
+  // The text is UTF-8, whichever character set its creator has used.
+  return BuildConstantQuery({{is_function ? "Function" : "Procedure", routine->name()},
+                             {"sql_mode", routine->sql_mode()},
+                             {is_function ? "Create Function" : "Create Procedure", text},
+                             {"character_set_client", "utf8mb4"},
+                             {"collation_connection", routine->connection_collation()},
+                             {"Database Collation", routine->database_collation()}});
+}
+
 }  // namespace
 
 StatusOr<sql::QueryPointer> BuildShowQuery(const sql::ShowStatement& show,
                                            std::string_view database, MetadataSource& source) {
-  if (show.kind == Kind::kDatabases || show.kind > Kind::kEvents) {
+  const bool is_function = show.kind == Kind::kCreateFunction;
+  const bool names_routine = is_function || show.kind == Kind::kCreateProcedure;
+  if (show.kind == Kind::kDatabases || (show.kind > Kind::kEvents && !names_routine)) {
     return BuildFilteredQuery(show, GetProjection(show, ""));
   }
   sql::TableName object = show.table;
   if (object.database.empty()) object.database = database;
   if (object.database.empty())
     return MakeError(errors::kNoDatabaseSelected, "No database selected");
+  if (names_routine) return BuildCreateRoutineQuery(is_function, object, source);
   const catalog::Database* found = source.FindDatabase(object.database);
   if (IsInformationSchema(object.database)) {
     found = &GetInformationSchemaDatabase();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <array>
 #include <memory>
 #include <utility>
 
@@ -20,8 +21,8 @@ constexpr uint32_t kValueLength = 16383;
 const std::vector<VirtualTable>& GetAllTables() {
   static const auto tables = [] {
     std::vector<VirtualTable> all;
-    for (const auto group :
-         {GetSchemaTables(), GetServerTables(), GetClusterTables(), GetPrivilegeTables()}) {
+    for (const auto group : {GetSchemaTables(), GetRoutineTables(), GetServerTables(),
+                             GetClusterTables(), GetPrivilegeTables()}) {
       all.insert(all.end(), group.begin(), group.end());
     }
     return all;
@@ -51,6 +52,19 @@ catalog::TablePointer DefineTable(const VirtualTable& source, TableId id,
         {.id = table->next_column_id++, .name = parts.first, .type = GetColumnType(parts.second)});
   }
   return table;
+}
+
+std::optional<uint32_t> GetDeclaredPrecision(const DataType& type) {
+  constexpr uint32_t kFloatPrecision = 12;
+  constexpr uint32_t kDoublePrecision = 22;
+  constexpr std::array<uint32_t, 5> kIntegerPrecisions = {3, 5, 7, 10, 19};
+  if (!type.IsNumeric() || type.id == TypeId::kYear) return std::nullopt;
+  if (type.id <= TypeId::kBigInt) {
+    return kIntegerPrecisions[static_cast<int>(type.id) - static_cast<int>(TypeId::kTinyInt)] +
+           (type.id == TypeId::kBigInt && type.is_unsigned ? 1 : 0);
+  }
+  if (!type.IsFloatingPoint() || type.scale != kFloatingScale) return type.length;
+  return type.id == TypeId::kFloat ? kFloatPrecision : kDoublePrecision;
 }
 
 const catalog::Database& GetMysqlDatabase() {
@@ -168,6 +182,33 @@ void RowWriter::AddRow(std::initializer_list<Cell> cells) {
   Row row;
   row.reserve(table_.columns.size());
   for (const Cell& cell : cells) row.push_back(cell.value);
+  AddValues(std::move(row));
+}
+
+void RowWriter::AddRow(std::initializer_list<Cell> first_cells, const DataType& type,
+                       std::initializer_list<Cell> last_cells) {
+  const CollationInfo& collation = GetCollationInfo(type.collation);
+  const bool is_text = type.IsString() && !type.IsBinaryString();
+  const uint64_t length = type.HasMembers() ? GetDisplayLength(type) : type.length;
+  const bool has_scale = type.IsNumeric() && type.id != TypeId::kYear && type.id != TypeId::kBit &&
+                         type.scale != kFloatingScale;
+  const std::initializer_list<Cell> type_cells = {
+      GetTypeName(type),
+      NullUnless(type.IsString(), length),
+      NullUnless(type.IsString(),
+                 type.id == TypeId::kText ? length : length * collation.max_bytes_per_character),
+      GetDeclaredPrecision(type),
+      NullUnless(has_scale, type.scale),
+      NullUnless(type.IsTemporal() && type.id != TypeId::kDate, type.scale),
+      NullUnless(is_text, collation.character_set_name),
+      NullUnless(is_text, collation.name),
+      FormatType(type)};
+  Row row;
+  for (const Cell& cell : first_cells) row.push_back(cell.value);
+  for (const Cell& cell : type_cells)
+    row.push_back(type.id == TypeId::kNull ? Value() : cell.value);
+  if (type.id == TypeId::kNull) row[first_cells.size()] = Value::String("");
+  for (const Cell& cell : last_cells) row.push_back(cell.value);
   AddValues(std::move(row));
 }
 

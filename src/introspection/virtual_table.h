@@ -84,6 +84,9 @@ class RowWriter {
 
   // Missing trailing values are NULL.
   void AddRow(std::initializer_list<Cell> cells);
+  // Puts the nine columns that describe `type`, from DATA_TYPE to its full text, between the cells.
+  void AddRow(std::initializer_list<Cell> first_cells, const DataType& type,
+              std::initializer_list<Cell> last_cells);
   void AddValues(Row row);
   void AddRows(StatusOr<std::vector<Row>> rows);
   const catalog::Table& table() const { return table_; }
@@ -106,6 +109,7 @@ struct VirtualTable {
 };
 
 std::span<const VirtualTable> GetSchemaTables();     // schema_tables.cc
+std::span<const VirtualTable> GetRoutineTables();    // routine_tables.cc
 std::span<const VirtualTable> GetServerTables();     // server_tables.cc
 std::span<const VirtualTable> GetClusterTables();    // cluster_tables.cc
 std::span<const VirtualTable> GetPrivilegeTables();  // privilege_tables.cc

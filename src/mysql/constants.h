@@ -45,6 +45,7 @@ inline constexpr uint16_t kMoreResults = 0x0008;
 inline constexpr uint16_t kCursorExists = 0x0040;
 inline constexpr uint16_t kLastRowSent = 0x0080;
 inline constexpr uint16_t kNoBackslashEscapes = 0x0200;
+inline constexpr uint16_t kOutputParameters = 0x1000;
 inline constexpr uint16_t kInReadOnlyTransaction = 0x2000;
 inline constexpr uint16_t kSessionStateChanged = 0x4000;
 }  // namespace server_status

@@ -158,6 +158,8 @@ struct ShowStatement {
     kEvents,
     kProcedureStatus,
     kFunctionStatus,
+    kCreateProcedure,
+    kCreateFunction,
     kCharacterSets,
     kCollations,
     kEngines,
@@ -215,7 +217,8 @@ struct AccountStatement {
   std::optional<uint32_t> max_connection_count;  // WITH MAX_USER_CONNECTIONS
   // In upper case with single spaces, such as "SELECT", "CREATE USER", "GRANT OPTION" or "ALL".
   std::vector<std::string> privileges;
-  TableName object;  // Either part can be "*". An empty database is the current one.
+  TableName object;          // Either part can be "*". An empty database is the current one.
+  std::string routine_type;  // "PROCEDURE" or "FUNCTION" if `object` is a routine.
   bool with_grant_option = false;
   bool revokes_all_objects = false;     // REVOKE ALL without ON: every grant of the accounts.
   std::vector<UserName> default_roles;  // Of CREATE USER, which also grants them.
@@ -234,9 +237,56 @@ struct RoleStatement {
 };
 
 struct DropStoredProgramStatement {
-  std::string type;  // "TRIGGER", "PROCEDURE", "FUNCTION" or "EVENT".
+  std::string type;  // "TRIGGER" or "EVENT".
   bool if_exists = false;
   TableName name;
+};
+
+struct CallStatement {
+  TableName procedure;
+  ExpressionList arguments;
+};
+
+// What SIGNAL sets and GET DIAGNOSTICS reads.
+enum class DiagnosticsItem : uint8_t {
+  kClassOrigin,
+  kSubclassOrigin,
+  kConstraintCatalog,
+  kConstraintSchema,
+  kConstraintName,
+  kCatalogName,
+  kSchemaName,
+  kTableName,
+  kColumnName,
+  kCursorName,
+  kMessageText,
+  kErrorNumber,
+  kSqlState,
+  // These two describe the statement.
+  kConditionCount,
+  kRowCount,
+};
+
+// By DiagnosticsItem.
+inline constexpr const char* kDiagnosticsItemNames[] = {
+    "CLASS_ORIGIN",      "SUBCLASS_ORIGIN", "CONSTRAINT_CATALOG", "CONSTRAINT_SCHEMA",
+    "CONSTRAINT_NAME",   "CATALOG_NAME",    "SCHEMA_NAME",        "TABLE_NAME",
+    "COLUMN_NAME",       "CURSOR_NAME",     "MESSAGE_TEXT",       "MYSQL_ERRNO",
+    "RETURNED_SQLSTATE", "NUMBER",          "ROW_COUNT"};
+
+// SIGNAL and RESIGNAL.
+struct SignalStatement {
+  bool is_resignal = false;
+  std::string sql_state;  // Empty if RESIGNAL names no condition.
+  std::vector<DiagnosticsItem> items;
+  ExpressionList values;  // One for each item.
+};
+
+struct GetDiagnosticsStatement {
+  bool is_stacked = false;
+  ExpressionPointer condition_number;  // Null if the items describe the statement.
+  std::vector<DiagnosticsItem> items;
+  ExpressionList targets;  // A variable for each item.
 };
 
 struct ClusterStatement {
@@ -273,7 +323,7 @@ struct Statement {
                TransactionStatement, LockTablesStatement, LockInstanceStatement,
                ReplicationStatement, KillStatement, FlushStatement, TableMaintenanceStatement,
                AccountStatement, RoleStatement, DropStoredProgramStatement, ClusterStatement,
-               PrepareStatement>
+               CallStatement, SignalStatement, GetDiagnosticsStatement, PrepareStatement>
       node;
   uint32_t parameter_count = 0;
 };

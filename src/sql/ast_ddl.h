@@ -196,8 +196,46 @@ struct CreateView {
   bool if_not_exists = false;
   std::vector<std::string> columns;
   QueryPointer query;
+  std::string definer_name;        // Empty for the current user.
+  std::string definer_host;        // Both are empty without DEFINER.
+  std::optional<bool> is_invoker;  // Unset without SQL SECURITY.
+};
+
+struct Program;  // ast_program.h
+
+struct RoutineName : TableName {
+  bool is_function = false;
+};
+
+// Each is unset without its clause.
+struct RoutineCharacteristics {
+  std::optional<std::string> comment;
+  std::optional<std::string> data_access;  // Such as "READS SQL DATA".
+  std::optional<bool> is_deterministic;
+  std::optional<bool> is_invoker;
+};
+
+// CREATE PROCEDURE and CREATE FUNCTION.
+struct CreateRoutine {
+  RoutineName routine;
+  bool if_not_exists = false;
   std::string definer_name;  // Empty for the current user.
-  std::string definer_host;  // Both are empty without DEFINER.
+  std::string definer_host;
+  RoutineCharacteristics characteristics;
+  // As written, but without the delimiters of versioned comments.
+  std::string parameter_list;
+  std::string body;
+  std::shared_ptr<const Program> program;
+};
+
+struct AlterRoutine {
+  RoutineName routine;
+  RoutineCharacteristics characteristics;
+};
+
+struct DropRoutine {
+  RoutineName routine;
+  bool if_exists = false;
 };
 
 // CANCEL SCHEMA JOB id
@@ -207,7 +245,8 @@ struct CancelSchemaJob {
 
 struct DdlStatement {
   std::variant<CreateDatabase, AlterDatabase, DropDatabase, CreateTable, DropTables, TruncateTable,
-               RenameTables, AlterTable, CreateView, CancelSchemaJob>
+               RenameTables, AlterTable, CreateView, CreateRoutine, AlterRoutine, DropRoutine,
+               CancelSchemaJob>
       command;
 };
 

@@ -182,7 +182,7 @@ struct Expression {
     kSystemVariable,  // @@`scope`.`name`, in lower case.
     kOperator,        // `op`, `arguments`.
     // A scalar, aggregate or window function: `name` in lower case, `arguments`, `is_distinct`,
-    // `order_by`, `window`, `text`.
+    // `order_by`, `window`, `text`. A stored function can have a `database`.
     kFunction,
     // `arguments`: the operand if `has_operand`, pairs of WHEN and THEN, then ELSE, which is a
     // NULL literal unless `has_else`.
@@ -205,6 +205,10 @@ struct Expression {
   bool has_else = false;
   uint16_t height = 1;  // Of the tree below this node, subqueries included.
   uint32_t parameter_index = 0;
+  // Set in a kParameter node that is a variable of a stored program: its index in
+  // Program::variables. The node then has its `name`, its `type`, and in `text` the collation of a
+  // type that names none.
+  std::optional<uint32_t> variable_slot;
   std::string text;
   std::string name;
   std::string table;

@@ -147,6 +147,8 @@ struct SelectStatement {
   std::vector<std::string> into_variables;  // INTO @a, @b, in lower case.
   uint64_t max_execution_time_ms = 0;       // From the MAX_EXECUTION_TIME hint.
   bool counts_found_rows = false;           // SQL_CALC_FOUND_ROWS
+  // The same variables as nodes. In a stored program, they can be its own.
+  ExpressionList into_targets = {};
 };
 
 struct Assignment {

@@ -15,6 +15,13 @@
 namespace twinleaf::sql {
 namespace {
 
+// Only a stored function can have another name, which then needs quotes.
+bool IsPlainFunctionName(std::string_view name) {
+  return name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") ==
+             std::string_view::npos &&
+         name.find_first_of("0123456789") != 0;
+}
+
 using Kind = Expression::Kind;
 
 // Indexed by Operator.
@@ -278,6 +285,10 @@ class Formatter {
       case Kind::kOperator:
         return WriteOperator(node);
       case Kind::kFunction:
+        if (!node.database.empty() || !IsPlainFunctionName(node.name)) {
+          WriteDatabase(node.database);
+          return Write(Identifier{node.name}, "(", node.arguments, ")");
+        }
         if (node.name == "match" && node.arguments.size() > 1) return WriteMatch(node);
         if (TryWriteSpecialCall(node)) return;
         Write(node.name, "(");

@@ -19,11 +19,15 @@ inline constexpr int kMaxTreeHeight = 256;
 inline constexpr int kMaxJoinedTables = 61;
 // In bytes. MySQL's longest identifier, an alias, has 256 characters.
 inline constexpr size_t kMaxIdentifierSize = 1024;
+// Of the statement that creates a stored program, in bytes.
+inline constexpr size_t kMaxProgramSize = size_t{256} << 10;
 
 struct ParseOptions {
   Dialect dialect;
   bool allows_parameters = false;  // Whether `?` is accepted, as in a prepared statement.
   size_t max_identifier_size = kMaxIdentifierSize;
+  // The name of the collation of those variables of a stored program whose type names none.
+  std::string_view variable_collation = {};
 };
 
 // Parses `text`, which holds one statement and optionally semicolons after it.

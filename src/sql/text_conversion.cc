@@ -7,6 +7,7 @@
 #include <array>
 
 #include "sql/lexer.h"
+#include "sql/parser.h"
 #include "types/latin1.h"
 
 namespace twinleaf::sql {
@@ -41,8 +42,22 @@ std::string ConvertToAnsiQuotes(std::string_view text) {
 
 std::string_view GetFirstStatement(std::string_view text, Dialect dialect) {
   Lexer lexer(text, dialect);
+  const bool is_creation =
+      absl::EqualsIgnoreCase(std::string(Lexer(lexer).ReadToken().text), "CREATE");
+  bool may_be_routine = false;
   for (Token token = lexer.ReadToken(); !token.text.empty(); token = lexer.ReadToken()) {
-    if (token.text == ";") return text.substr(0, text.size() - lexer.SkipToNextStatement());
+    may_be_routine |= is_creation && token.kind == TokenKind::kWord &&
+                      (absl::EqualsIgnoreCase(std::string(token.text), "PROCEDURE") ||
+                       absl::EqualsIgnoreCase(std::string(token.text), "FUNCTION"));
+    if (token.text != ";") continue;
+    if (!may_be_routine) return text.substr(0, text.size() - lexer.SkipToNextStatement());
+    // Only the grammar tells which semicolon ends the body.
+    std::string_view rest = text;
+    if (static_cast<size_t>(token.text.data() - text.data()) > kMaxProgramSize ||
+        !ParseNextStatement(&rest, {dialect}).ok()) {
+      return text;
+    }
+    return text.substr(0, text.size() - rest.size());
   }
   return text;
 }

@@ -44,6 +44,8 @@ constexpr CollationInfo kCollations[] = {
      false, true, kUca400},
     {Collation::kLatin1SwedishCi, "latin1_swedish_ci", "latin1", CharacterSet::kLatin1, 1, true,
      true, kSwedish},
+    {Collation::kLatin1GeneralCi, "latin1_general_ci", "latin1", CharacterSet::kLatin1, 1, false,
+     true, kLatin1General},
     {Collation::kLatin1Bin, "latin1_bin", "latin1", CharacterSet::kLatin1, 1, false, true,
      kLatin1Bytes},
     {Collation::kAsciiGeneralCi, "ascii_general_ci", "ascii", CharacterSet::kAscii, 1, true, true,

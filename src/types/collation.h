@@ -18,6 +18,7 @@ enum class Collation : uint16_t {
   kLatin1SwedishCi = 8,
   kAsciiGeneralCi = 11,
   kUtf8mb4Bin = 46,
+  kLatin1GeneralCi = 48,  // Since cluster_version::kPeakLoad.
   kBinary = 63,
   kAsciiBin = 65,
   kUtf8mb3Bin = 83,
@@ -51,6 +52,7 @@ enum class Weighting : uint8_t {
   kBytes,
   kLatin1Bytes,
   kSwedish,
+  kLatin1General,
   kGeneral,
   kIcuGeneral,
   // From here on, one character can equal several, as "ß" equals "ss".

@@ -12,7 +12,7 @@ namespace twinleaf {
 
 inline bool IsLatin1(std::optional<Collation> collation) {
   return collation == Collation::kLatin1SwedishCi || collation == Collation::kLatin1Bin ||
-         collation == Collation::kLegacyLatin1Bin;
+         collation == Collation::kLatin1GeneralCi || collation == Collation::kLegacyLatin1Bin;
 }
 
 std::string DecodeLatin1(std::string_view text);

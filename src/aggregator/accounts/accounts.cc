@@ -6,8 +6,10 @@
 
 #include "base/errors.h"
 #include "catalog/entry_format.h"
+#include "catalog/routine.h"
 #include "sql/formatter.h"
 #include "types/collation.h"
+#include "types/utf8.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -30,10 +32,13 @@ constexpr PrivilegeDefinition kPrivilegeNames[] = {
     {privilege::kSuper, "SUPER", "Super_priv"},
     {privilege::kCreateTemporaryTables, "CREATE TEMPORARY TABLES", "Create_tmp_table_priv"},
     {privilege::kLockTables, "LOCK TABLES", "Lock_tables_priv"},
+    {privilege::kExecute, "EXECUTE", "Execute_priv"},
     {privilege::kReplicationSlave, "REPLICATION SLAVE", "Repl_slave_priv"},
     {privilege::kReplicationClient, "REPLICATION CLIENT", "Repl_client_priv"},
     {privilege::kCreateView, "CREATE VIEW", "Create_view_priv"},
     {privilege::kShowView, "SHOW VIEW", "Show_view_priv"},
+    {privilege::kCreateRoutine, "CREATE ROUTINE", "Create_routine_priv"},
+    {privilege::kAlterRoutine, "ALTER ROUTINE", "Alter_routine_priv"},
     {privilege::kCreateUser, "CREATE USER", "Create_user_priv"},
     {privilege::kTrigger, "TRIGGER", "Trigger_priv"},
     {privilege::kBackupAdmin, "BACKUP_ADMIN", "Backup_admin_priv"},
@@ -88,18 +93,26 @@ std::string QuoteObject(std::string_view name) {
   return name == kAnyObject ? std::string(name) : sql::QuoteIdentifier(name);
 }
 
+// Converts the privileges of `grant` to or from their stored form.
+Privileges InvertImpliedPrivileges(Privileges privileges, const Account::Grant& grant) {
+  const bool implies_routines = grant.table() == kAnyObject &&
+                                (privileges & privilege::kAllOnTable) == privilege::kAllOnTable;
+  return implies_routines ? privileges ^ privilege::kForRoutines : privileges;
+}
+
 // ALL PRIVILEGES of an older format includes the privileges that were added since.
 void UpgradeAccount(Account& account) {
   constexpr uint32_t kFirstVersionWithReload = 4;
   if (account.format_version() >= kFirstVersionWithReload) return;
   for (Account::Grant& grant : *account.mutable_grants()) {
     const Privileges on_object = grant.privileges() | privilege::kCreateTemporaryTables;
-    if ((on_object & privilege::kAllOnObject) == privilege::kAllOnObject)
+    if ((on_object & privilege::kAllOnTable) == privilege::kAllOnTable)
       grant.set_privileges(on_object);
     const Privileges upgraded = grant.privileges() | privilege::kReload |
                                 privilege::kReplicationSlave | privilege::kReplicationClient |
                                 privilege::kShowDatabases;
-    if ((upgraded & privilege::kAll) == privilege::kAll) grant.set_privileges(upgraded);
+    if (((upgraded | privilege::kForRoutines) & privilege::kAll) == privilege::kAll)
+      grant.set_privileges(upgraded);
   }
 }
 
@@ -132,19 +145,36 @@ std::string FormatPrivileges(Privileges privileges) {
   return names.empty() ? "USAGE" : fmt::to_string(fmt::join(names, ", "));
 }
 
-Privileges GetPrivileges(const Account& account, std::string_view database,
-                         std::string_view table) {
+Privileges GetGrantPrivileges(const Account::Grant& grant) {
+  return InvertImpliedPrivileges(grant.privileges(), grant);
+}
+
+void SetGrantPrivileges(Privileges privileges, Account::Grant& grant) {
+  grant.set_privileges(InvertImpliedPrivileges(privileges, grant));
+}
+
+Privileges GetAllPrivileges(const Account::Grant& grant) {
+  if (!grant.routine_type().empty()) return privilege::kAllOnRoutine;
+  if (grant.database() == kAnyObject) return privilege::kAll;
+  return grant.table() == kAnyObject ? privilege::kAllOnDatabase : privilege::kAllOnTable;
+}
+
+Privileges GetPrivileges(const Account& account, std::string_view database, std::string_view table,
+                         std::string_view routine_type) {
   Privileges privileges = 0;
   Privileges database_privileges = 0;
   size_t max_specificity = 0;
   for (const Account::Grant& grant : account.grants()) {
     if (!CoversDatabase(grant, database)) continue;
     if (grant.database() == kAnyObject || grant.table() != kAnyObject) {
-      if (grant.table() == kAnyObject || grant.table() == table) privileges |= grant.privileges();
+      if (grant.table() == kAnyObject ||
+          (grant.table() == table && grant.routine_type() == routine_type)) {
+        privileges |= GetGrantPrivileges(grant);
+      }
     } else if (const size_t specificity = GetSpecificity(grant); specificity >= max_specificity) {
       if (specificity > max_specificity) database_privileges = 0;
       max_specificity = specificity;
-      database_privileges |= grant.privileges();
+      database_privileges |= GetGrantPrivileges(grant);
     }
   }
   return privileges | database_privileges;
@@ -170,49 +200,81 @@ Status CheckPrivileges(const Account& account, Privileges required, std::string_
                    FormatPrivileges(missing), account.name(), account.host(), table);
 }
 
+Status CheckRoutinePrivileges(const Account& account, Privileges required,
+                              std::string_view routine_type, std::string_view database,
+                              std::string_view name) {
+  const Privileges missing =
+      required & ~GetPrivileges(account, database, catalog::FoldRoutineName(name), routine_type);
+  if (missing == 0) return OkStatus();
+  return MakeError(
+      errors::kRoutineAccessDenied, "{} command denied to user '{}'@'{}' for routine '{}.{}'",
+      ToLowerAscii(FormatPrivileges(missing)), account.name(), account.host(), database, name);
+}
+
 bool IsAdministrator(const Account& account) {
   return GetPrivileges(account, kAnyObject, kAnyObject) ==
          (privilege::kAll | privilege::kGrantOption);
 }
 
 Status CheckGrantOption(const Account& account, const Account::Grant& grant) {
-  Privileges required = grant.privileges() | privilege::kGrantOption;
+  Privileges required = GetGrantPrivileges(grant) | privilege::kGrantOption;
+  if (!grant.routine_type().empty()) {
+    return CheckRoutinePrivileges(account, required, grant.routine_type(), grant.database(),
+                                  grant.table());
+  }
   if (!HasPattern(grant))
     return CheckPrivileges(account, required, grant.database(), grant.table());
   const PatternPrefix prefix = GetPatternPrefix(grant.database());
   if (!prefix.has_wildcard) return CheckPrivileges(account, required, prefix.text);
   // A pattern can cover more databases than another one that matches its text.
   for (const Account::Grant& held : account.grants()) {
-    if (HasPattern(held) && held.database() == grant.database()) required &= ~held.privileges();
+    if (HasPattern(held) && held.database() == grant.database())
+      required &= ~GetGrantPrivileges(held);
   }
   return CheckPrivileges(account, required);
 }
 
 bool IsVisible(const Account& account, std::string_view database, std::string_view table) {
-  // As in MySQL, these two show a database, but not its tables.
+  // As in MySQL, these show a database, but not its tables.
   const Privileges ignored =
-      table == kAnyObject ? 0 : privilege::kCreateTemporaryTables | privilege::kLockTables;
-  if (GetPrivileges(account, database, table) & privilege::kAllOnObject & ~ignored) return true;
+      table == kAnyObject
+          ? 0
+          : privilege::kCreateTemporaryTables | privilege::kLockTables | privilege::kForRoutines;
+  if (GetPrivileges(account, database, table) & privilege::kAllOnDatabase & ~ignored) return true;
   return table == kAnyObject &&
          std::ranges::any_of(account.grants(), [&](const Account::Grant& grant) {
-           return (grant.privileges() & privilege::kAllOnObject) != 0 &&
+           return (grant.privileges() & privilege::kAllOnDatabase) != 0 &&
                   grant.database() == database && grant.table() != kAnyObject;
          });
 }
 
 Account::Grant* FindGrant(const Account::Grant& object, Account& account) {
   for (Account::Grant& held : *account.mutable_grants()) {
-    if (held.database() == object.database() && held.table() == object.table()) return &held;
+    if (held.database() == object.database() && held.table() == object.table() &&
+        held.routine_type() == object.routine_type()) {
+      return &held;
+    }
   }
   return nullptr;
 }
 
 void AddGrant(const Account::Grant& grant, Account& account) {
   if (Account::Grant* held = FindGrant(grant, account)) {
-    held->set_privileges(held->privileges() | grant.privileges());
+    SetGrantPrivileges(GetGrantPrivileges(*held) | GetGrantPrivileges(grant), *held);
   } else if (grant.privileges() != 0) {
     *account.add_grants() = grant;
   }
+}
+
+bool RevokeGrant(const Account::Grant& grant, Account& account) {
+  Account::Grant* found = FindGrant(grant, account);
+  if (found == nullptr) return false;
+  SetGrantPrivileges(GetGrantPrivileges(*found) & ~GetGrantPrivileges(grant), *found);
+  auto& grants = *account.mutable_grants();
+  grants.erase(std::remove_if(grants.begin(), grants.end(),
+                              [](const Account::Grant& held) { return held.privileges() == 0; }),
+               grants.end());
+  return true;
 }
 
 std::string AccountName::Quote() const {
@@ -271,20 +333,25 @@ std::optional<Account::Role> RemoveRole(const AccountName& name, Account& accoun
 }
 
 std::vector<std::string> FormatGrants(const Account& account, const Account& account_with_roles) {
-  const auto format_grant = [&](Privileges held, std::string_view database,
-                                std::string_view table) {
+  const auto format_grant = [&](Privileges held, const Account::Grant& object) {
     const Privileges listed = held & ~privilege::kGrantOption;
-    const Privileges all = database == kAnyObject ? privilege::kAll : privilege::kAllOnObject;
+    const std::string& type = object.routine_type();
     return fmt::format(
-        "GRANT {} ON {}.{} TO {}@{}{}", listed == all ? "ALL PRIVILEGES" : FormatPrivileges(listed),
-        QuoteObject(database), QuoteObject(table), sql::QuoteIdentifier(account.name()),
-        sql::QuoteIdentifier(account.host()), held == listed ? "" : " WITH GRANT OPTION");
+        "GRANT {} ON {}{}.{} TO {}{}",
+        type.empty() && listed == GetAllPrivileges(object) ? "ALL PRIVILEGES"
+                                                           : FormatPrivileges(listed),
+        type.empty() ? "" : type + " ", QuoteObject(object.database()), QuoteObject(object.table()),
+        AccountName{account.name(), account.host()}.Quote(),
+        held == listed ? "" : " WITH GRANT OPTION");
   };
-  std::vector<std::string> rows = {format_grant(
-      GetPrivileges(account_with_roles, kAnyObject, kAnyObject), kAnyObject, kAnyObject)};
+  Account::Grant cluster;
+  cluster.set_database(std::string(kAnyObject));
+  cluster.set_table(std::string(kAnyObject));
+  std::vector<std::string> rows = {
+      format_grant(GetPrivileges(account_with_roles, kAnyObject, kAnyObject), cluster)};
   for (const Account::Grant& grant : account_with_roles.grants()) {
-    if (grant.database() == kAnyObject) continue;
-    rows.push_back(format_grant(grant.privileges(), grant.database(), grant.table()));
+    if (grant.database() != kAnyObject)
+      rows.push_back(format_grant(GetGrantPrivileges(grant), grant));
   }
   for (const bool is_admin : {false, true}) {
     const RoleSet roles = ListRoles(
@@ -378,6 +445,7 @@ StatusOr<const Account*> AccountDirectory::GetCreator(const catalog::View& view)
 }
 
 Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const {
+  if (view.is_invoker) return OkStatus();
   // An older view without sources may be a restored one.
   if (view.sources.empty() && (view.is_restored || !view.is_creator_current_user))
     return OkStatus();

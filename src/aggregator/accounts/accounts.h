@@ -47,10 +47,17 @@ inline constexpr Privileges kReload = 1U << 20;
 inline constexpr Privileges kReplicationSlave = 1U << 21;
 inline constexpr Privileges kReplicationClient = 1U << 22;
 inline constexpr Privileges kShowDatabases = 1U << 23;
+// These cannot be granted on a table. Since cluster_version::kPeakLoad.
+inline constexpr Privileges kExecute = 1U << 24;
+inline constexpr Privileges kCreateRoutine = 1U << 25;
+inline constexpr Privileges kAlterRoutine = 1U << 26;
+inline constexpr Privileges kForRoutines = kExecute | kCreateRoutine | kAlterRoutine;
 
-// ALL PRIVILEGES on a database or table, and on *.*.
-inline constexpr Privileges kAllOnObject = (kCreateTemporaryTables << 1) - 1;
-inline constexpr Privileges kAll = kAllOnObject | kProcess | kSuper | kCreateUser | kBackupAdmin |
+// ALL PRIVILEGES on a routine, a table, a database and *.*.
+inline constexpr Privileges kAllOnRoutine = kExecute | kAlterRoutine;
+inline constexpr Privileges kAllOnTable = (kCreateTemporaryTables << 1) - 1;
+inline constexpr Privileges kAllOnDatabase = kAllOnTable | kForRoutines;
+inline constexpr Privileges kAll = kAllOnDatabase | kProcess | kSuper | kCreateUser | kBackupAdmin |
                                    kReload | kReplicationSlave | kReplicationClient |
                                    kShowDatabases;
 }  // namespace privilege
@@ -68,14 +75,28 @@ std::span<const PrivilegeDefinition> GetPrivilegeDefinitions();
 StatusOr<Privileges> FindPrivilege(std::string_view name);
 std::string FormatPrivileges(Privileges privileges);
 
+// A grant of all table privileges on a database or on *.* stores privilege::kForRoutines inverted.
+// So ALL PRIVILEGES has the same stored form in all cluster versions, and includes them.
+Privileges GetGrantPrivileges(const Account::Grant& grant);
+// Requires the other fields of `grant`.
+void SetGrantPrivileges(Privileges privileges, Account::Grant& grant);
+// Returns what ALL PRIVILEGES stands for on the object of `grant`.
+Privileges GetAllPrivileges(const Account::Grant& grant);
+
 // Returns what `account` holds on a table, a database (`table` is kAnyObject) or the cluster (both
 // are kAnyObject), through grants at that level or above. Of those on matching databases, only the
-// most specific count.
-Privileges GetPrivileges(const Account& account, std::string_view database, std::string_view table);
+// most specific count. With a `routine_type`, `table` is the folded name of such a routine.
+Privileges GetPrivileges(const Account& account, std::string_view database, std::string_view table,
+                         std::string_view routine_type = {});
 
 // Returns MySQL's error unless GetPrivileges() includes all of `required`.
 Status CheckPrivileges(const Account& account, Privileges required,
                        std::string_view database = kAnyObject, std::string_view table = kAnyObject);
+
+// The same for the routine `name`, which need not exist.
+Status CheckRoutinePrivileges(const Account& account, Privileges required,
+                              std::string_view routine_type, std::string_view database,
+                              std::string_view name);
 
 // Returns whether `account` has ALL PRIVILEGES and GRANT OPTION on the cluster.
 bool IsAdministrator(const Account& account);
@@ -90,6 +111,8 @@ bool IsVisible(const Account& account, std::string_view database,
 // Returns the grant of `account` on the database and table of `object`, or null.
 Account::Grant* FindGrant(const Account::Grant& object, Account& account);
 void AddGrant(const Account::Grant& grant, Account& account);
+// Returns false if `account` has no grant on the object of `grant`.
+bool RevokeGrant(const Account::Grant& grant, Account& account);
 
 struct AccountName {
   auto operator<=>(const AccountName&) const = default;

@@ -50,10 +50,13 @@ class RowBuilder {
   void AddGrant(const Account::Grant& grant) {
     fields_["Db"] = fields_["TABLE_SCHEMA"] = grant.database();
     fields_["Table_name"] = fields_["TABLE_NAME"] = grant.table();
-    if (grant.table() == kAnyObject
+    fields_["Routine_name"] = grant.table();
+    fields_["Routine_type"] = grant.routine_type();
+    if (!grant.routine_type().empty() ? table_.name == "procs_priv"
+        : grant.table() == kAnyObject
             ? table_.name == "db" || table_.name == "SCHEMA_PRIVILEGES"
             : table_.name == "tables_priv" || table_.name == "TABLE_PRIVILEGES") {
-      AddPrivileges(grant.privileges());
+      AddPrivileges(GetGrantPrivileges(grant));
     }
   }
 
@@ -78,7 +81,8 @@ class RowBuilder {
     }
     std::ranges::replace(set_members, std::string("Create view"),
                          "Create View");  // As MySQL spells it.
-    fields_["Table_priv"] = fmt::to_string(fmt::join(set_members, ","));
+    std::ranges::replace(set_members, std::string("Alter routine"), "Alter Routine");
+    fields_["Table_priv"] = fields_["Proc_priv"] = fmt::to_string(fmt::join(set_members, ","));
     if (table_.database == "mysql") return AddRow();
     fields_["IS_GRANTABLE"] = (privileges & privilege::kGrantOption) != 0 ? "YES" : "NO";
     if (names.empty()) names = {"USAGE"};

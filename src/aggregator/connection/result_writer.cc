@@ -57,7 +57,7 @@ mysql::ColumnDefinition DescribeResultColumn(const planner::ResultColumn& column
 
 void ResultWriter::BeginRows(const ResultColumns* columns, uint16_t status_flags) {
   columns_ = columns;
-  status_flags_ = status_flags;
+  status_flags_ = status_flags | nested_status_flags_;
 }
 
 Status ResultWriter::AddRow(const execution::ResultRow& row) {
@@ -131,6 +131,7 @@ void ResultWriter::Finish(const Status& status, uint16_t status_flags, uint64_t 
     cursor_.reset();
     return channel_->Send(mysql::WriteError, status);
   }
+  status_flags |= nested_status_flags_;
   if (cursor_ && has_sent_columns_) status_flags |= mysql::server_status::kCursorExists;
   mysql::Completion completion{
       .status_flags = status_flags,

@@ -14,6 +14,7 @@
 #include "aggregator/connection/result_cursor.h"
 #include "execution/statement.h"
 #include "io/long_work.h"
+#include "mysql/constants.h"
 #include "mysql/response.h"
 #include "mysql/row_format.h"
 #include "planner/planner.h"
@@ -51,6 +52,16 @@ class ResultWriter final : public execution::ResultSink {
   ResultWriter(ClientChannel* channel, io::LongWorkScheduler* long_work, uint32_t capabilities,
                const mysql::RowFormat& format)
       : channel_(channel), long_work_(long_work), capabilities_(capabilities), format_(format) {}
+
+  // Returns the writer of a result that precedes this one's, as those of a procedure do. Its
+  // messages have `status_flags` in addition to the session's.
+  ResultWriter CreateNested(std::optional<Collation> result_collation, TimeZone time_zone,
+                            uint16_t status_flags = mysql::server_status::kMoreResults) const {
+    ResultWriter nested(channel_, long_work_, capabilities_,
+                        {format_.is_binary, result_collation, time_zone});
+    nested.nested_status_flags_ = status_flags;
+    return nested;
+  }
 
   // Makes the rows go to `cursor`. If they exceed its limit, they are all sent at once instead, as
   // the protocol allows.
@@ -104,6 +115,7 @@ class ResultWriter final : public execution::ResultSink {
   std::unique_ptr<ResultCursor> cursor_;
   uint64_t row_count_ = 0;
   uint16_t status_flags_ = 0;
+  uint16_t nested_status_flags_ = 0;
   bool has_sent_columns_ = false;
 };
 

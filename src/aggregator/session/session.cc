@@ -32,7 +32,8 @@ bool IsMetadataError(ErrorCode code) {
          code == errors::kUnknownDatabase || code == errors::kDatabaseAccessDenied ||
          code == errors::kTableAccessDenied || code == errors::kPrivilegeRequired ||
          code == errors::kValueCountMismatch || code == errors::kUnknownIndex ||
-         code == errors::kNoDefaultValue;
+         code == errors::kNoDefaultValue || code == errors::kUnknownRoutine ||
+         code == errors::kRoutineAccessDenied;
 }
 
 // The levels of the warnings that the list has only counted are unknown, so it then stays as it is.
@@ -51,7 +52,7 @@ const Account& GetProgressAccount() {
     Account::Grant& grant = *result->add_grants();
     grant.set_database(std::string(binlog::kReplicationDatabase));
     grant.set_table(std::string(kAnyObject));
-    grant.set_privileges(privilege::kAllOnObject);
+    grant.set_privileges(privilege::kAllOnTable);
     return result;
   }();
   return *account;
@@ -75,7 +76,8 @@ Session::Session(SqlThread* thread, Identity identity)
 
 uint16_t Session::GetStatusFlags() const {
   uint16_t flags = settings().GetStatusFlags();
-  if (transaction_.IsOpen()) {
+  // Some drivers send COMMIT and ROLLBACK only with this flag.
+  if (transaction_.IsOpen() || transaction_.has_lost_transaction()) {
     flags |= mysql::server_status::kInTransaction;
     if (transaction_.IsReadOnly()) flags |= mysql::server_status::kInReadOnlyTransaction;
   }
@@ -132,36 +134,50 @@ void Session::RecordStatement(const Status& status, const ResultWriter& result) 
     victim.set_is_restarted(!HasErrorCode(status, errors::kRetryable));
     thread_->statement_statistics().RecordVictim(std::move(victim));
   }
-  if (shape_ == nullptr) return;
+  if (shape_ != nullptr) AddToShape(times, now, status, &result);
+}
+
+void Session::AddToShape(const PhaseTimes& times, MonotonicTime now, const Status& status,
+                         const ResultWriter* result) {
   const bool is_fan_out = !shape_->fan_out_advice.cause.empty() &&
                           partition_access_count_ >= thread_->data_client().GetPartitionCount();
-  thread_->statement_statistics().RecordExecution(shape_, account_name_, account_hash_,
-                                                  {.execution_count = 1,
-                                                   .error_count = !status.ok(),
-                                                   .warning_count = evaluation_.warnings.count(),
-                                                   .sent_row_count = result.row_count(),
-                                                   .affected_row_count = result.affected_row_count,
-                                                   .read_row_count = read_row_count_,
-                                                   .partition_count = partition_access_count_},
-                                                  is_fan_out, times, now);
+  thread_->statement_statistics().RecordExecution(
+      shape_, account_name_, account_hash_,
+      {.execution_count = 1,
+       .error_count = !status.ok(),
+       .warning_count = evaluation_.warnings.count(),
+       .sent_row_count = result ? result->row_count() : 0,
+       .affected_row_count = result ? result->affected_row_count : 0,
+       .read_row_count = read_row_count_,
+       .partition_count = partition_access_count_},
+      is_fan_out, times, now);
 }
 
 void Session::EndStatement(const Status& status, const ResultWriter& result) {
   RecordStatement(status, result);
-  row_count_ = status.ok() && !result.has_rows() ? result.affected_row_count : -1;
-  found_row_count_ = result.found_row_count.value_or(found_row_count_);
+  RecordOutcome(status, &result);
+  EndCommand(status);
+}
+
+void Session::RecordOutcome(const Status& status, const ResultWriter* result) {
+  if (result != nullptr) {
+    row_count_ = status.ok() && !result->has_rows() ? result->affected_row_count : -1;
+    found_row_count_ = result->found_row_count.value_or(found_row_count_);
+  }
   if (!status.ok()) last_error_ = status;
   if (!settings().records_notes) RemoveNotes(evaluation_.warnings);
   if (HasErrorCode(status, errors::kOutcomeUnknown)) {
     user_locks_.NoteUnknownOutcome();
     temporary_tables_.NoteUnknownOutcome();
   }
+  if (is_in_function_) return;
+  has_failed_function_ = false;
   KeepSideEffects();
   transaction_.RecordSnapshot(*metadata_->catalog);
-  EndCommand(status);
+  transaction_.RecordOutcome(status);
 }
 
-void Session::EndCommand(const Status& status) {
+void Session::ReleaseStatementState(const Status& status) {
   // Clients take this error to mean that the whole transaction was rolled back.
   if (!status.ok() && HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
   if (!transaction_.IsOpen()) {
@@ -172,6 +188,10 @@ void Session::EndCommand(const Status& status) {
   statement_text_ = {};
   prepared_settings_ = nullptr;
   compiler_.EndStatement();
+}
+
+void Session::EndCommand(const Status& status) {
+  ReleaseStatementState(status);
   io::ExchangePhaseTimer(outer_timer_);
   metadata_.reset();
 }
@@ -225,14 +245,18 @@ Status Session::ChangeCatalog(
         if (table_locks_.expects_definition_change()) TL_RETURN_IF_ERROR(CheckServerIsWritable());
         return edit(metadata, editor);
       }));
+  WaitForAggregators("accounts and global variables");
+  return OkStatus();
+}
+
+void Session::WaitForAggregators(std::string_view subject) {
   for (const std::string& name : thread_->WaitForAggregators()) {
     evaluation_.warnings.Add(
         MakeError(errors::kInternal,
                   "The aggregator '{}' has not confirmed the change. If it is running, it uses the "
-                  "old accounts and global variables until it reaches the cluster",
-                  name));
+                  "old {} until it reaches the cluster",
+                  name, subject));
   }
-  return OkStatus();
 }
 
 void Session::ClearDiagnostics() {
@@ -434,6 +458,9 @@ Status Session::CheckVisible(const sql::TableName& name) const {
 }
 
 void Session::PinMetadata() {
+  if (is_in_function_) [[unlikely]] {
+    return;
+  }
   metadata_ = thread_->GetMetadata();
   if (!temporary_tables_.empty()) [[unlikely]] {
     metadata_ = temporary_tables_.ExtendMetadata(metadata_);
@@ -446,6 +473,10 @@ void Session::PinMetadata() {
 }
 
 const Account& Session::GetStoredAccount() const {
+  if (definer_) [[unlikely]] {
+    const Account* account = metadata_->accounts.Find(definer_->user, definer_->host);
+    return account == nullptr ? Account::default_instance() : *account;
+  }
   if (identity_.is_replication_applier && identity_.user.empty()) return GetProgressAccount();
   const Account* account = metadata_->accounts.Find(identity_.user, identity_.account_host);
   return account != nullptr && account->id() == identity_.account_id ? *account
@@ -480,6 +511,7 @@ Status Session::WaitForLoad(int retry_count, const Status& reason) {
 
 bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
   const std::optional<access::RetryReason> reason = access::GetRetryReason(*error);
+  if (is_in_function_ || (std::exchange(has_failed_function_, false) && !reason)) return false;
   if (reason == access::RetryReason::kTableIsBusy) {
     *error = WaitForLoad(counts.for_loads++, *error);
     return error->ok();

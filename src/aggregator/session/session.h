@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_AGGREGATOR_SESSION_SESSION_H_
 #define TWINLEAF_AGGREGATOR_SESSION_SESSION_H_
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -27,6 +28,8 @@ struct SharedStatement;
 }
 
 namespace twinleaf::aggregator {
+
+struct ProgramState;
 
 // Who a session belongs to.
 struct Identity {
@@ -59,6 +62,7 @@ struct NamedStatements {
   struct Entry {
     std::shared_ptr<const PreparedText> prepared;
     PreparedSettings settings;
+    bool is_running = false;  // Then a procedure that it calls cannot replace it.
   };
 
   std::map<std::string, Entry> entries;
@@ -134,14 +138,16 @@ class Session final : public expression::SessionAccess,
   // and must precede each use of a privilege. If the credentials were obsolete, the session then
   // counts as that of a dropped account.
   Status ConfirmAccount();
-  // As in SqlThread. Then waits for the other aggregators, and warns of those that may lack the
-  // change.
+  // Waits until the other aggregators have this one's catalog, and warns of those that may still
+  // use the old `subject`.
+  void WaitForAggregators(std::string_view subject);
+  // As in SqlThread. Then calls WaitForAggregators().
   Status ChangeCatalog(absl::FunctionRef<Status(const Metadata&, catalog::CatalogEditor&)> edit);
   MonotonicTime start_time() const { return start_time_; }
   std::string_view statement_text() const { return statement_text_; }
   // `text` is what SHOW PROCESSLIST reports; it must stay valid until EndStatement().
   void set_statement_text(std::string_view text) { statement_text_ = text; }
-  void set_deadline(MonotonicTime deadline) { deadline_ = deadline; }
+  void set_deadline(MonotonicTime deadline) { deadline_ = std::min(deadline_, deadline); }
   // Adds the statement to the statistics of `shape`, unless that is null, when it ends.
   void set_shape(ShapePointer shape, StatementClass statement_class) {
     shape_ = std::move(shape);
@@ -225,8 +231,25 @@ class Session final : public expression::SessionAccess,
   Status SetUserVariable(std::string_view name, const Value& value, const DataType& type) override;
   Status Sleep(Duration duration) override;
   expression::UserLockAccess& GetUserLocks() override { return user_lock_undo_log_; }
+  StatusOr<Value> CallStoredFunction(const expression::StoredFunctionCall& call) override;
   StatusOr<Value> GetSystemVariable(sql::VariableScope scope, std::string_view name) const override;
   Status CheckVisible(const sql::TableName& name) const override;
+
+  // For stored programs; see program_context.cc.
+  ProgramState& programs();
+  bool IsInFunction() const { return is_in_function_; }
+  // The definer of the running routine, or else the client's account.
+  AccountName GetCurrentAccountName() const;
+  void set_last_error(Status error) { last_error_ = std::move(error); }
+  // Calls `run` with the database, SQL mode, collation and privileges that `routine` runs with.
+  Status RunInRoutineContext(const catalog::Routine& routine, absl::FunctionRef<Status()> run);
+  // Runs a statement of a stored program inside the client's statement, whose interruption and
+  // deadline apply. Without a `result`, ROW_COUNT() and FOUND_ROWS() stay as they are.
+  Status RunNestedStatement(const ResultWriter* result, absl::FunctionRef<Status()> execute);
+  // CheckInterrupt() between two such statements.
+  Status CheckProgramInterrupt();
+  // It measures the run time of one fiber.
+  io::TimeSlice& time_slice() { return time_slice_; }
 
   // Whether strings of the running statement were changed by conversion from latin1.
   bool has_converted_text() const { return has_converted_text_; }
@@ -248,6 +271,13 @@ class Session final : public expression::SessionAccess,
 
   Status StoreUserVariable(std::string_view name, UserVariable variable);
   void RecordStatement(const Status& status, const ResultWriter& result);
+  // The steps of EndStatement() that nested statements share. `result` can be null.
+  void AddToShape(const PhaseTimes& times, MonotonicTime now, const Status& status,
+                  const ResultWriter* result);
+  void RecordOutcome(const Status& status, const ResultWriter* result);
+  void ReleaseStatementState(const Status& status);
+  Status RunAsDefiner(std::string_view name, std::string_view host,
+                      absl::FunctionRef<Status()> run);
   void EndCommand(const Status& status);
   // Returns false, and may replace `*error`, if the statement has failed for good.
   bool PrepareRetry(RetryCounts& counts, Status* error);
@@ -274,6 +304,7 @@ class Session final : public expression::SessionAccess,
   std::map<std::string, UserVariable, std::less<>> saved_variables_;
   std::pair<uint64_t, bool> saved_insert_id_;
   NamedStatements named_statements_;
+  std::shared_ptr<ProgramState> program_state_;  // Null until its first use.
   StatementCompiler compiler_{thread_};
   expression::EvaluationContext evaluation_;
   Status last_error_;
@@ -286,6 +317,7 @@ class Session final : public expression::SessionAccess,
   MetadataPointer metadata_;
   const Account* account_ = nullptr;
   RoleSet active_roles_;
+  std::optional<AccountName> definer_;  // Set while it replaces the account of `identity_`.
   std::unique_ptr<Account> account_with_roles_;  // Null until a role is active.
   uint64_t account_version_ = 0;                 // Of the metadata that holds `account_`.
   std::string_view statement_text_;
@@ -306,6 +338,9 @@ class Session final : public expression::SessionAccess,
   bool uses_reserve_ = false;
   bool has_converted_text_ = false;
   bool has_assigned_insert_id_ = false;
+  bool is_in_function_ = false;
+  // Then a metadata error is final, because the statement may have sent rows.
+  bool has_failed_function_ = false;
 };
 
 }  // namespace twinleaf::aggregator

@@ -173,6 +173,11 @@ Status SetTimeout(Value* value, SessionSettings* settings) {
   return SetNumber<Member>(value, settings);
 }
 
+Status SetProcedureRecursionDepth(Value* value, SessionSettings* settings) {
+  value->SetUint(std::min<uint64_t>(value->GetUint(), UINT8_MAX));
+  return SetNumber<&SessionSettings::max_procedure_recursion_depth>(value, settings);
+}
+
 template <auto Member>
 Status SetSequenceParameter(Value* value, SessionSettings* settings) {
   value->SetUint(std::clamp<uint64_t>(value->GetUint(), 1, UINT16_MAX));
@@ -211,6 +216,7 @@ constexpr VariableDefinition kVariables[] = {
      SetSequenceParameter<&SessionSettings::auto_increment_offset>},
     {"auto_master_election", kBoolean, "1"},
     {"autocommit", kBoolean, "1", SetNumber<&SessionSettings::autocommit>},
+    {"automatic_sp_privileges", kBoolean, "1"},
     {"big_tables", kBoolean, "0", AcceptValue},
     {"binlog_checksum", kString, "CRC32"},
     {"binlog_expire_logs_seconds", kInteger, "86400", SetRetentionPeriod},
@@ -287,6 +293,7 @@ constexpr VariableDefinition kVariables[] = {
     {"max_join_size", kInteger, "18446744073709551615", AcceptValue, kOnlyDefault},
     {"max_prepared_stmt_count", kInteger, "0"},
     {"max_sort_length", kInteger, "1024", AcceptValue},
+    {"max_sp_recursion_depth", kInteger, "0", SetProcedureRecursionDepth},
     {"net_buffer_length", kInteger, "16384"},
     {"net_read_timeout", kInteger, "30", AcceptValue},
     {"net_write_timeout", kInteger, "60", SetTimeout<&SessionSettings::write_timeout_seconds>},

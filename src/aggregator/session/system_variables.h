@@ -61,6 +61,7 @@ struct SessionSettings {
   uint64_t group_concat_max_length = 1024;
   uint64_t max_execution_time_ms = 0;
   uint64_t max_recursion_depth = 1000;
+  uint64_t max_procedure_recursion_depth = 0;
   uint64_t lock_wait_timeout_seconds = 50;
   uint64_t table_lock_timeout_seconds = 31536000;
   uint64_t idle_timeout_seconds = 28800;

@@ -19,6 +19,12 @@ Status MakeReadOnlyError() {
                    "Cannot execute statement in a READ ONLY transaction.");
 }
 
+Status MakeHiddenRollbackError() {
+  return MakeError(errors::kRetryable,
+                   "The transaction was rolled back by an error that a handler has caught; run "
+                   "ROLLBACK, and try restarting transaction");
+}
+
 }  // namespace
 
 bool TransactionControl::LocksAllReads() const {
@@ -39,9 +45,11 @@ bool TransactionControl::IsNextIsolationAssigned() const {
 }
 
 Status TransactionControl::PrepareStatement(bool is_write) {
+  if (is_write && refuses_writes_) return MakeHiddenRollbackError();
   if (!settings_->autocommit && !IsOpen()) Begin();
   has_accessed_data_ = true;
   if (is_write && IsReadOnly()) return MakeReadOnlyError();
+  has_written_ |= is_write;
   // A statement that commits by itself is the next transaction too.
   next_isolation_.reset();
   next_is_read_only_.reset();
@@ -73,6 +81,13 @@ Status TransactionControl::RunAtomically(absl::FunctionRef<Status()> write) {
 }
 
 Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
+  if (refuses_writes_) [[unlikely]] {
+    if (statement.kind == TransactionStatementKind::kCommit) return MakeHiddenRollbackError();
+    if (statement.kind == TransactionStatementKind::kBegin ||
+        statement.kind == TransactionStatementKind::kRollback) {
+      refuses_writes_ = has_lost_transaction_ = false;
+    }
+  }
   if (statement.kind == TransactionStatementKind::kBegin) {
     has_dump_snapshot_ = false;
     if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
@@ -104,7 +119,9 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   return OkStatus();
 }
 
-Status TransactionControl::Commit() { return EndTransaction(/*is_commit=*/true); }
+Status TransactionControl::Commit() {
+  return refuses_writes_ ? MakeHiddenRollbackError() : EndTransaction(/*is_commit=*/true);
+}
 
 Status TransactionControl::EndTransaction(bool is_commit) {
   ResetNextIsolation();
@@ -118,16 +135,19 @@ Status TransactionControl::EndTransaction(bool is_commit) {
     data_->RollbackAndWait();
   }
   used_resources_.Clear();
+  if (std::exchange(has_written_, false) && is_commit && status.ok()) ++commit_count_;
   return status;
 }
 
 void TransactionControl::Rollback() {
   if (IsOpen()) data_->Rollback();
+  has_written_ = false;
 }
 
 Status TransactionControl::PrepareDefinitionChange() {
   // The implicit commit ends the access mode of a single transaction.
   TL_RETURN_IF_ERROR(Commit());
+  has_written_ = true;
   const bool stays_read_only = settings_->is_read_only || has_dump_snapshot_;
   return stays_read_only ? MakeReadOnlyError() : OkStatus();
 }

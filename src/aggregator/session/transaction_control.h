@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "access/data_session.h"
@@ -82,6 +83,29 @@ class TransactionControl {
   Status Commit();
   void Rollback();
 
+  // Call it after each statement.
+  void RecordOutcome(const Status& status) {
+    if (!IsOpen() && std::exchange(has_written_, false) && status.ok()) ++commit_count_;
+  }
+  // Counts the committed transactions and statements that may have changed data or definitions.
+  uint64_t commit_count() const { return commit_count_; }
+
+  // A handler of a stored program can hide errors::kRetryable from the client, so that the rest of
+  // a transaction would commit without its start. After this call, writes and commits fail with
+  // that error until ROLLBACK or START TRANSACTION. `was_in_transaction` is false for a statement
+  // that would have committed by itself.
+  void RefuseWrites(bool was_in_transaction) {
+    refuses_writes_ = true;
+    has_lost_transaction_ |= was_in_transaction;
+  }
+  // Call it when the outermost stored program ends. The refusal lasts only if a transaction was
+  // lost, and the client is not told so.
+  void EndProgram(bool reports_rollback) {
+    has_lost_transaction_ &= !reports_rollback;
+    refuses_writes_ = has_lost_transaction_;
+  }
+  bool has_lost_transaction() const { return has_lost_transaction_; }
+
   // Commits as a schema or account change does first, and refuses it in a read-only session.
   Status PrepareDefinitionChange();
 
@@ -135,6 +159,10 @@ class TransactionControl {
   bool is_read_only_ = false;
   bool has_accessed_data_ = false;  // The transaction has used a table or taken a snapshot.
   bool has_dump_snapshot_ = false;
+  bool has_written_ = false;
+  bool refuses_writes_ = false;
+  bool has_lost_transaction_ = false;  // Implies `refuses_writes_`.
+  uint64_t commit_count_ = 0;
 };
 
 }  // namespace twinleaf::aggregator

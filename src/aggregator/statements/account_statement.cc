@@ -7,6 +7,7 @@
 #include "aggregator/statements/handlers.h"
 #include "base/errors.h"
 #include "catalog/entry_format.h"
+#include "catalog/routine.h"
 #include "mysql/password.h"
 #include "sql/parser.h"
 #include "types/latin1.h"
@@ -68,8 +69,8 @@ StatusOr<std::vector<Target>> ResolveTargets(const sql::AccountStatement& statem
                                              const Session& session) {
   std::vector<Target> targets;
   for (const sql::AccountStatement::Account& account : statement.accounts) {
-    const Identity& identity = session.identity();
-    targets.push_back(account.user.is_current_user ? Target{identity.user, identity.account_host}
+    const AccountName current = session.GetCurrentAccountName();
+    targets.push_back(account.user.is_current_user ? Target{current.user, current.host}
                                                    : Target{account.user.name, account.user.host});
     TL_RETURN_IF_ERROR(ValidateAccount(account, targets.back()));
     targets.back().secondary_password = account.secondary_password;
@@ -93,20 +94,34 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
       return MakeError(errors::kIdentifierTooLong, "Identifier name '{}' is too long", name);
     }
   }
-  const Privileges all = database == kAnyObject ? privilege::kAll : privilege::kAllOnObject;
+  Account::Grant grant;
+  grant.set_database(database);
+  grant.set_routine_type(statement.routine_type);
+  const bool is_routine = !statement.routine_type.empty();
+  grant.set_table(is_routine ? catalog::FoldRoutineName(statement.object.name)
+                             : statement.object.name);
+  const Privileges all = GetAllPrivileges(grant);
   Privileges privileges = statement.with_grant_option ? privilege::kGrantOption : 0;
   for (const std::string& name : statement.privileges) {
     TL_ASSIGN_OR_RETURN(const Privileges bits, name == "ALL" ? all : FindPrivilege(name));
     privileges |= bits;
+    if ((is_routine || (name != "ALL" && (bits & privilege::kForRoutines) != 0)) &&
+        session.thread().GetClusterVersion() < cluster_version::kPeakLoad) {
+      return MakeUnsupportedError("privileges for routines before FINALIZE UPGRADE");
+    }
   }
-  if (const Privileges excess = privileges & ~(all | privilege::kGrantOption)) {
+  const Privileges excess = privileges & ~(all | privilege::kGrantOption);
+  if (is_routine ? excess != 0 || database == kAnyObject
+                 : (excess & privilege::kForRoutines) != 0) {
+    return MakeError({1144, "42000"},
+                     "Illegal GRANT/REVOKE command: {} does not apply to this object",
+                     FormatPrivileges(excess));
+  }
+  if (excess != 0) {
     return MakeError(errors::kIncorrectUsage, "{} can be granted only on *.*",
                      FormatPrivileges(excess));
   }
-  Account::Grant grant;
-  grant.set_database(database);
-  grant.set_table(statement.object.name);
-  grant.set_privileges(privileges);
+  SetGrantPrivileges(privileges, grant);
   return grant;
 }
 
@@ -141,20 +156,26 @@ Status ApplyGrant(const sql::AccountStatement& statement, const Account::Grant& 
     AddGrant(grant, account);
     return OkStatus();
   }
-  Account::Grant* found = FindGrant(grant, account);
-  if (found == nullptr) {
-    // Every account has USAGE on *.*.
-    if (statement.has_existence_condition || grant.database() == kAnyObject) return OkStatus();
-    return MakeError(errors::kNoSuchGrant,
-                     "There is no such grant defined for user '{}' on host '{}'", account.name(),
-                     account.host());
+  // Every account has USAGE on *.*.
+  if (RevokeGrant(grant, account) || statement.has_existence_condition ||
+      grant.database() == kAnyObject) {
+    return OkStatus();
   }
-  found->set_privileges(found->privileges() & ~grant.privileges());
+  return MakeError(
+      grant.routine_type().empty() ? errors::kNoSuchGrant : errors::kNoSuchRoutineGrant,
+      "There is no such grant defined for user '{}' on host '{}'", account.name(), account.host());
+}
+
+// Leaves the privileges for routines to those grants that imply them, as the previous release can
+// store no others.
+void ClearRoutinePrivileges(Account& account) {
+  for (Account::Grant& grant : *account.mutable_grants()) {
+    grant.set_privileges(grant.privileges() & ~privilege::kForRoutines);
+  }
   auto& grants = *account.mutable_grants();
   grants.erase(std::remove_if(grants.begin(), grants.end(),
                               [](const Account::Grant& held) { return held.privileges() == 0; }),
                grants.end());
-  return OkStatus();
 }
 
 Status ApplyPasswords(const Target& target, Account& account) {
@@ -247,6 +268,11 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
   session.SynchronizeMetadata();
   const Account actor = session.account();
   TL_RETURN_IF_ERROR(Authorize(statement, targets, grant, actor));
+  if (const bool is_function = statement.routine_type == "FUNCTION";
+      statement.kind == AccountStatementKind::kGrant && !statement.routine_type.empty() &&
+      !session.metadata().catalog->FindRoutine(is_function, grant.database(), grant.table())) {
+    return catalog::MakeUnknownRoutineError(is_function, grant.database(), statement.object.name);
+  }
   TL_RETURN_IF_ERROR(session.table_locks().AdmitDefinitionChange());
   SqlThread& thread = session.thread();
   // The client proves its password in the bytes of its own character set.
@@ -280,6 +306,8 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
     }
     for (const std::string& key : keys) {
       if (const auto found = accounts.find(key); found != accounts.end()) {
+        if (thread.GetClusterVersion() < cluster_version::kPeakLoad)
+          ClearRoutinePrivileges(found->second);
         editor.PutEntry(key, catalog::SerializeEntry(found->second));
       } else if (metadata.accounts.accounts().contains(key)) {
         editor.DeleteEntry(key);

@@ -5,6 +5,7 @@
 #include <utility>
 #include <variant>
 
+#include "aggregator/statements/collation_version.h"
 #include "aggregator/statements/long_insert.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/variable_hints.h"
@@ -27,12 +28,6 @@ Status ExecuteStatement(const sql::UseStatement& statement, const Request& reque
 Status ExecuteStatement(const sql::DoStatement& statement, const Request& request) {
   return RunWithVariableHints(
       request, [&] { return EvaluateExpressions(statement.expressions, request).status(); });
-}
-
-bool ReadsDiagnostics(const sql::Statement& statement) {
-  const auto* show = std::get_if<sql::ShowStatement>(&statement.node);
-  return show != nullptr && (show->kind == sql::ShowStatement::Kind::kWarnings ||
-                             show->kind == sql::ShowStatement::Kind::kErrors);
 }
 
 Status ConvertLiterals(const sql::NormalizedStatement& normalized, Row& values) {
@@ -168,7 +163,8 @@ template <typename Node>
 constexpr bool kRunsWithoutConfirmation =
     kIsAnyOf<Node, sql::SelectStatement, sql::ShowStatement, sql::SetStatement, sql::DoStatement,
              sql::UseStatement, sql::SetTransactionStatement, sql::TransactionStatement,
-             sql::PrepareStatement, sql::KillStatement, sql::ClusterStatement, sql::EmptyStatement>;
+             sql::PrepareStatement, sql::KillStatement, sql::ClusterStatement, sql::EmptyStatement,
+             sql::SignalStatement, sql::GetDiagnosticsStatement>;
 
 }  // namespace
 
@@ -216,6 +212,13 @@ const sql::Statement* FindPreparsedStatement(std::string_view text) {
   return has_text("BEGIN") || has_text("START TRANSACTION") ? begin : nullptr;
 }
 
+bool ReadsDiagnostics(const sql::Statement& statement) {
+  const auto* show = std::get_if<sql::ShowStatement>(&statement.node);
+  if (std::holds_alternative<sql::GetDiagnosticsStatement>(statement.node)) return true;
+  return show != nullptr && (show->kind == sql::ShowStatement::Kind::kWarnings ||
+                             show->kind == sql::ShowStatement::Kind::kErrors);
+}
+
 Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
   if (!ReadsDiagnostics(statement)) request.session.ClearDiagnostics();
   return std::visit(
@@ -243,6 +246,7 @@ Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
 StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::string_view text,
                                         sql::Dialect dialect, std::string_view key,
                                         const planner::PlanContext& context, Session& session) {
+  TL_RETURN_IF_ERROR(CheckCollationVersions(text, session));
   session.thread().statistics().planned_statement_count.Add();
   TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> plan,
                       session.compiler().Plan(statement, context));

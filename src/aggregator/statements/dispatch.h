@@ -21,6 +21,9 @@ Status CheckPreparedLimits(size_t existing_count, size_t total_text_size,
 // Returns the syntax tree of `text` if that is exactly BEGIN, START TRANSACTION or COMMIT, or null.
 const sql::Statement* FindPreparsedStatement(std::string_view text);
 
+// Returns whether `statement` keeps the previous statement's warnings and error.
+bool ReadsDiagnostics(const sql::Statement& statement);
+
 // Runs a statement without the plan cache.
 Status ExecuteParsed(const sql::Statement& statement, const Request& request);
 

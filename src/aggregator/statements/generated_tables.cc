@@ -4,6 +4,7 @@
 #include <string>
 
 #include "aggregator/accounts/privilege_tables.h"
+#include "aggregator/accounts/routine_privileges.h"
 #include "aggregator/diagnostics/fan_out_statements.h"
 #include "aggregator/diagnostics/lock_tables.h"
 #include "aggregator/diagnostics/statement_tables.h"
@@ -210,6 +211,11 @@ access::DataClient& GeneratedTableReader::GetDataClient() {
 
 bool GeneratedTableReader::IsReadable(std::string_view database, std::string_view table) const {
   return CheckPrivileges(session_->account(), privilege::kSelect, database, table).ok();
+}
+
+introspection::RoutineVisibility GeneratedTableReader::GetRoutineVisibility(
+    const catalog::Routine& routine) const {
+  return aggregator::GetRoutineVisibility(routine, *session_);
 }
 
 bool GeneratedTableReader::IsVisible(std::string_view database, std::string_view table) const {

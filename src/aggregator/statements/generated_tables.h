@@ -42,6 +42,8 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   StatusOr<std::vector<Row>> ListPrivilegeRows(const catalog::Table& table) override;
   bool IsVisible(std::string_view database, std::string_view table) const override;
   bool IsReadable(std::string_view database, std::string_view table) const override;
+  introspection::RoutineVisibility GetRoutineVisibility(
+      const catalog::Routine& routine) const override;
   bool ListsMysqlDatabase() const override { return session_->settings().lists_mysql_database; }
   TimeZone GetTimeZone() const override { return session_->settings().time_zone; }
   sql::Dialect GetDialect() const override { return session_->settings().dialect; }

@@ -21,6 +21,10 @@ struct Request {
   std::span<const execution::RowInstance> row_instances = {};
   ParameterTypes parameter_types = {};  // Of a prepared statement that is planned when it runs.
   std::span<const uint32_t> blob_indexes = {};  // The `parameters` that are binary strings.
+  // Of EXECUTE ... USING: the user variable of each parameter.
+  std::span<const sql::ExpressionPointer> parameter_variables = {};
+  // The statement computes a value for a typed variable, so the strict SQL mode applies to it.
+  bool is_assignment = false;
 };
 
 Status ExecuteStatement(const sql::ExplainStatement& statement, const Request& request);
@@ -29,6 +33,9 @@ Status ExecuteStatement(const sql::SetTransactionStatement& statement, const Req
 Status ExecuteStatement(const sql::AccountStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::RoleStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::DropStoredProgramStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::CallStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::SignalStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::GetDiagnosticsStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::ReplicationStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::KillStatement& statement, const Request& request);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "access/retry_reason.h"
+#include "aggregator/programs/function_call.h"
 #include "aggregator/session/table_accesses.h"
 #include "aggregator/statements/error_redaction.h"
 #include "aggregator/statements/generated_tables.h"
@@ -33,10 +34,7 @@ class SingleRowSink final : public execution::ResultSink {
     if (!row_.empty())
       return MakeError(errors::kTooManyRows, "Result consisted of more than one row");
     for (size_t i = 0; i < row.size(); ++i) {
-      const DataType& type = columns_->types()[i];
-      const bool becomes_text =
-          !row[i].is_null() && (type.IsTemporal() || type.id == TypeId::kJson);
-      row_.push_back(becomes_text ? Value::String(FormatValue(row[i], type, time_zone_)) : row[i]);
+      row_.push_back(ConvertForUserVariable(row[i], columns_->types()[i], time_zone_));
     }
     return OkStatus();
   }
@@ -67,13 +65,7 @@ Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
     TL_RETURN_IF_ERROR(
         request.session.SetUserVariable(plan.into_variables[i], row[i], plan.columns.types()[i]));
   }
-  request.result.affected_row_count = row.empty() ? 0 : 1;
-  request.result.found_row_count =
-      request.result.affected_row_count + request.session.evaluation().skipped_row_count;
-  if (row.empty()) {
-    request.session.evaluation().warnings.Add(
-        MakeError(errors::kNoData, "No data - zero rows fetched, selected, or processed"));
-  }
+  ReportSelectInto(/*has_row=*/!row.empty(), request);
   return OkStatus();
 }
 
@@ -133,7 +125,8 @@ void PrepareEvaluation(const ExecutablePlan& plan, const Request& request) {
   evaluation.skipped_row_count = 0;
   evaluation.time_zone = settings.time_zone;
   evaluation.statement_time = request.session.GetStatementTime();
-  evaluation.strict = settings.plan.is_strict && !plan.is_query && !plan.is_ignore;
+  evaluation.strict =
+      settings.plan.is_strict && (!plan.is_query || request.is_assignment) && !plan.is_ignore;
   evaluation.allow_zero_dates = settings.allows_zero_dates;
   evaluation.allow_zero_date_parts = settings.allows_zero_date_parts;
   evaluation.allow_division_by_zero = settings.allows_division_by_zero;
@@ -203,11 +196,19 @@ void RemoveLockUses(ExecutablePlan& plan) {
   });
 }
 
-Status CheckDefinerUse(const binder::DefinerUse& definer_use, const Session& session) {
+Status CheckDefinerUse(const binder::DefinerUse& definer_use, const ExecutablePlan& plan,
+                       const Session& session) {
   const auto& [view_database, view_name, use] = definer_use;
   const Metadata& metadata = session.metadata();
   const catalog::View* view = metadata.catalog->FindView(view_database, view_name);
-  if (view == nullptr) return CheckTableUse(use, session.account());
+  if (view == nullptr) {
+    Status status = CheckTableUse(use, session.account());
+    if (status.ok() || use.database == "mysql" || std::ranges::count(plan.table_uses, use) != 0)
+      return status;
+    // The error must not name the tables of a view whose definition the user may not read.
+    return MakeError(errors::kInvalidView,
+                     "The user lacks a privilege on a table of a view with SQL SECURITY INVOKER");
+  }
   // A restored view needs no privileges within its database.
   if (use.operation == planner::TableOperation::kLock &&
       std::ranges::count(view->sources, std::pair(use.database, use.name)) == 0) {
@@ -233,6 +234,11 @@ Status RedactHiddenView(Status status, std::string_view database, std::string_vi
 
 }  // namespace
 
+Value ConvertForUserVariable(const Value& value, const DataType& type, TimeZone time_zone) {
+  const bool becomes_text = !value.is_null() && (type.IsTemporal() || type.id == TypeId::kJson);
+  return becomes_text ? Value::String(FormatValue(value, type, time_zone)) : value;
+}
+
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
   return {.catalog = &session.transaction().RestoreDefaults(*session.metadata().catalog),
           .database = session.GetDatabase(),
@@ -255,6 +261,13 @@ planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
 planner::PlanContext MakePlanContext(const Request& request) {
   planner::PlanContext context = MakePlanContext(request.session, request.parameters);
   context.parameter_types = request.parameter_types;
+  return context;
+}
+
+planner::PlanContext MakeExpressionContext(const Request& request) {
+  planner::PlanContext context = MakePlanContext(request);
+  // As in MySQL, only SELECT reads a snapshot. The locks matter only if a write can follow.
+  context.locks_all_reads |= request.session.transaction().CanWriteAfterStatement();
   return context;
 }
 
@@ -301,6 +314,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   plan->estimate_inputs = std::move(planned.estimate_inputs);
   plan->measured_lines = std::move(planned.measured_lines);
   plan->is_cacheable = planned.is_cacheable;
+  plan->function_effects = planned.function_effects;
   plan->locks_former_keys = context.locks_former_keys;
   plan->has_locking_read = planned.has_locking_read;
   plan->has_exclusive_read = planned.has_exclusive_read;
@@ -318,6 +332,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
     plan->write_only_table_ids.clear();
   }
   const auto* insert_statement = std::get_if<sql::InsertStatement>(&statement.node);
+  plan->is_single_row_insert = insert_statement != nullptr && insert_statement->rows.size() == 1;
   plan->sets_found_rows =
       plan->is_update || (insert_statement != nullptr && insert_statement->query != nullptr);
   if (const auto* select = std::get_if<sql::SelectStatement>(&statement.node)) {
@@ -347,8 +362,8 @@ Status CheckPlanPrivileges(const ExecutablePlan& plan, const Session& session) {
     }
   }
   for (const binder::DefinerUse& use : plan.definer_uses) {
-    TL_RETURN_IF_ERROR(
-        RedactHiddenView(CheckDefinerUse(use, session), use.view_database, use.view_name, session));
+    TL_RETURN_IF_ERROR(RedactHiddenView(CheckDefinerUse(use, plan, session), use.view_database,
+                                        use.view_name, session));
   }
   for (const planner::TableUse& use : plan.explained_uses) {
     if (CheckTableUse(use, session.account()).ok()) continue;
@@ -410,7 +425,8 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   }
   GeneratedTableReader generated_tables(&session);
   for (const binder::DefinerUse& entry : plan.definer_uses) {
-    if (!entry.view_name.empty() && entry.use.operation == planner::TableOperation::kSelect) {
+    if (!entry.view_name.empty() && entry.use.database == "mysql" &&
+        entry.use.operation == planner::TableOperation::kSelect) {
       generated_tables.AllowGrantTable(entry.use.name);
     }
   }
@@ -421,13 +437,21 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   }
   context.virtual_tables = input == nullptr ? &generated_tables : input;
   TL_RETURN_IF_ERROR(session.transaction().CheckTables(plan, *session.metadata().catalog));
-  session.KeepSideEffects();
+  if (session.IsInFunction()) [[unlikely]] {
+    TL_RETURN_IF_ERROR(NestInCallingStatement(plan, context, session));
+  } else {
+    session.KeepSideEffects();
+  }
   context.check_outcome = [&](const StatusOr<execution::StatementResult>& outcome) {
     return NeedsSchemaVersionCheck(plan, outcome) ? CheckPlanVersions(plan, session) : OkStatus();
   };
   const Status status = SynchronizeWithSchemaChanges(plan, session);
-  StatusOr<execution::StatementResult> outcome =
-      status.ok() ? plan.executable->Execute(context, sink) : status;
+  const auto execute = [&] {
+    return plan.function_effects == binder::FunctionEffects::kNoCalls
+               ? plan.executable->Execute(context, sink)
+               : ExecuteWithFunctions(plan, context, sink, session);
+  };
+  StatusOr<execution::StatementResult> outcome = status.ok() ? execute() : status;
   // A failed statement keeps its locks.
   if (!access::NeedsNewPlan(outcome.status())) {
     session.transaction().AddTables(plan, *session.metadata().catalog);
@@ -436,6 +460,16 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
     TL_RETURN_IF_ERROR(RedactChildTables(outcome.status(), plan.table_uses, session));
   }
   return outcome;
+}
+
+void ReportSelectInto(bool has_row, const Request& request) {
+  request.result.affected_row_count = has_row ? 1 : 0;
+  request.result.found_row_count =
+      request.result.affected_row_count + request.session.evaluation().skipped_row_count;
+  if (!has_row) {
+    request.session.evaluation().warnings.Add(
+        MakeError(errors::kNoData, "No data - zero rows fetched, selected, or processed"));
+  }
 }
 
 Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) {
@@ -473,9 +507,7 @@ StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request
                                  static_cast<uint32_t>(request.parameters.size())};
   Row values;
   TL_RETURN_IF_ERROR(request.session.RunWithCurrentMetadata([&]() -> Status {
-    planner::PlanContext context = MakePlanContext(request);
-    // As in MySQL, only SELECT reads a snapshot. The locks matter only if a write can follow.
-    context.locks_all_reads |= request.session.transaction().CanWriteAfterStatement();
+    const planner::PlanContext context = MakeExpressionContext(request);
     TL_ASSIGN_OR_RETURN(const std::shared_ptr<ExecutablePlan> plan,
                         request.session.compiler().Plan(statement, context));
     if (!checks_lock_privilege) RemoveLockUses(*plan);

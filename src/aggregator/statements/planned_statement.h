@@ -11,6 +11,8 @@ namespace twinleaf::aggregator {
 
 planner::PlanContext MakePlanContext(const Request& request);
 planner::PlanContext MakePlanContext(Session& session, RowView parameters);
+// For expressions outside a query, as in SET and DO.
+planner::PlanContext MakeExpressionContext(const Request& request);
 
 // Plans and compiles anything that planner::PlanStatement() accepts.
 StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statement,
@@ -29,11 +31,17 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
                                                  execution::ResultSink* sink,
                                                  execution::VirtualTableReader* input = nullptr);
 
+// Reports the outcome of a SELECT ... INTO whose plan has run.
+void ReportSelectInto(bool has_row, const Request& request);
+
 // Runs `plan` and reports its outcome to the client.
 Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request);
 
 // Plans `statement` without the cache, runs it and reports its outcome to the client.
 Status ExecuteUncached(const sql::Statement& statement, const Request& request);
+
+// Returns `value` as a user variable holds it.
+Value ConvertForUserVariable(const Value& value, const DataType& type, TimeZone time_zone);
 
 // Returns the values of `expressions` as user variables hold them: numbers, strings and NULL.
 // Without `checks_lock_privilege`, FOR UPDATE in a subquery needs only SELECT.

@@ -78,10 +78,16 @@ Status CheckPreparedLimits(size_t existing_count, size_t total_text_size,
 }
 
 Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& request) {
-  if (statement.kind == sql::PrepareStatement::Kind::kPrepare) return Prepare(statement, request);
   Session& session = request.session;
   NamedStatements& named = session.named_statements();
   const auto found = named.entries.find(statement.name);
+  if (found != named.entries.end() && found->second.is_running) {
+    return MakeError(errors::kRecursivePreparedStatement,
+                     "The prepared statement contains a stored routine call that refers to that "
+                     "same statement. It's not allowed to execute a prepared statement in such a "
+                     "recursive manner");
+  }
+  if (statement.kind == sql::PrepareStatement::Kind::kPrepare) return Prepare(statement, request);
   if (found == named.entries.end()) {
     return MakeError(errors::kUnknownStatement, "Unknown prepared statement handler ({})",
                      statement.name);
@@ -107,11 +113,15 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
   if (session.settings().is_client_latin1 && !parameters.empty())
     TL_RETURN_IF_ERROR(EncodeLatin1Parameters(prepared, found->second.settings, session,
                                               blob_indexes, parameters));
-  return ExecutePrepared(prepared, found->second.settings,
-                         {.session = session,
-                          .result = request.result,
-                          .parameters = parameters,
-                          .blob_indexes = blob_indexes});
+  found->second.is_running = true;
+  Status status = ExecutePrepared(prepared, found->second.settings,
+                                  {.session = session,
+                                   .result = request.result,
+                                   .parameters = parameters,
+                                   .blob_indexes = blob_indexes,
+                                   .parameter_variables = statement.arguments});
+  found->second.is_running = false;
+  return status;
 }
 
 }  // namespace twinleaf::aggregator

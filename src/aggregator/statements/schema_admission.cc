@@ -54,6 +54,9 @@ struct AccessCollector {
     allows_locked_tables = false;
     AddUse(command.view);
   }
+  void operator()(const sql::CreateRoutine& /*command*/) { allows_locked_tables = false; }
+  void operator()(const sql::AlterRoutine& /*command*/) { allows_locked_tables = false; }
+  void operator()(const sql::DropRoutine& /*command*/) { allows_locked_tables = false; }
   void operator()(const sql::CancelSchemaJob& /*command*/) {}
 
   // The statement itself reports that no database is selected.

@@ -5,9 +5,11 @@
 #include <variant>
 #include <vector>
 
+#include "aggregator/accounts/routine_privileges.h"
 #include "aggregator/diagnostics/statement_tables.h"
 #include "aggregator/statements/account_backup.h"
 #include "aggregator/statements/analyze_statement.h"
+#include "aggregator/statements/collation_version.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/latin1_definitions.h"
 #include "aggregator/statements/planned_statement.h"
@@ -15,6 +17,7 @@
 #include "aggregator/statements/temporary_table_statement.h"
 #include "base/errors.h"
 #include "catalog/catalog_memory.h"
+#include "catalog/routine.h"
 #include "ddl/definitions/table_editor.h"
 #include "execution/maintenance/schema_change.h"
 #include "introspection/information_schema.h"
@@ -81,6 +84,13 @@ class SchemaAuthorizer {
     const bool replaces = command.or_replace || command.must_exist;
     return Check(privilege::kCreateView | (replaces ? privilege::kDrop : 0), command.view);
   }
+  Status operator()(const sql::CreateRoutine& command) const {
+    return CheckDatabase(privilege::kCreateRoutine, command.routine.database);
+  }
+  Status operator()(const sql::AlterRoutine& command) const {
+    return CheckRoutine(command.routine);
+  }
+  Status operator()(const sql::DropRoutine& command) const { return CheckRoutine(command.routine); }
   Status operator()(const sql::CancelSchemaJob& /*command*/) const {
     return CheckPrivileges(session_->account(), privilege::kSuper);
   }
@@ -109,6 +119,12 @@ class SchemaAuthorizer {
   }
   Status CheckDatabase(Privileges required, const std::string& name) const {
     return Check(required, {name, std::string(kAnyObject)});
+  }
+  Status CheckRoutine(const sql::RoutineName& routine) const {
+    TL_ASSIGN_OR_RETURN(const std::string database, session_->ResolveDatabase(routine.database));
+    return CheckRoutinePrivileges(session_->account(), privilege::kAlterRoutine,
+                                  catalog::GetRoutineType(routine.is_function), database,
+                                  routine.name);
   }
   Status CheckRename(const sql::TableName& source, const sql::TableName& target,
                      RenamedTables& renamed) const {
@@ -149,7 +165,10 @@ const Account* FindDefiner(const sql::TableName& name, const Session& session) {
 
 AccountName GetName(const Account& account) { return {account.name(), account.host()}; }
 
-AccountName ChooseDefiner(const sql::DdlStatement& statement, Session& session) {
+StatusOr<AccountName> ChooseDefiner(const sql::DdlStatement& statement, Session& session) {
+  if (const auto* routine = std::get_if<sql::CreateRoutine>(&statement.command)) {
+    return ChooseRoutineDefiner(*routine, session);
+  }
   const auto* view = std::get_if<sql::CreateView>(&statement.command);
   const bool keeps_definer = view != nullptr && view->must_exist && view->definer_name.empty() &&
                              view->definer_host.empty();
@@ -180,10 +199,11 @@ AccountName ChooseDefiner(const sql::DdlStatement& statement, Session& session) 
                 "The user specified as a definer ('{}'@'{}') does not exist", view->definer_name,
                 view->definer_host),
       Warning::Level::kNote);
-  return {view->definer_name, view->definer_host};
+  return AccountName{view->definer_name, view->definer_host};
 }
 
-AccountName ChooseDefiner(const sql::BackupStatement& /*statement*/, const Session& session) {
+StatusOr<AccountName> ChooseDefiner(const sql::BackupStatement& /*statement*/,
+                                    const Session& session) {
   return GetName(session.account());
 }
 
@@ -214,7 +234,8 @@ ddl::SessionContext MakeSessionContext(Session& session, const AccountName& defi
           .user_locks = session.user_locks().ListLocks(),
           .check_interrupt = [&session] { return session.CheckInterrupt(); },
           .shared_statement = session.identity().shared_statement,
-          .omits_binary_log = session.transaction().data().omits_binary_log()};
+          .omits_binary_log = session.transaction().data().omits_binary_log(),
+          .sql_mode = std::string(session.variables().Get(**FindVariable("sql_mode")).GetString())};
 }
 
 bool AddsDefinitions(const sql::DdlStatement& statement, const Session& session) {
@@ -235,7 +256,8 @@ bool AddsDefinitions(const sql::DdlStatement& statement, const Session& session)
     return catalog.FindTable(session.ResolveDatabase(create->table.database).value_or(""),
                              create->table.name) == nullptr;
   }
-  return std::holds_alternative<sql::CreateView>(statement.command);
+  return std::holds_alternative<sql::CreateView>(statement.command) ||
+         std::holds_alternative<sql::CreateRoutine>(statement.command);
 }
 
 // Fails if a node that answers has no memory for a larger catalog.
@@ -257,10 +279,24 @@ Status CheckCatalogGrowth(Session& session) {
   return OkStatus();
 }
 
+void FinishRoutineChange(const sql::DdlStatement& statement, const ddl::StatementResult& outcome,
+                         Session& session) {
+  if (outcome.has_created_routine) {
+    GrantToRoutineCreator(std::get<sql::CreateRoutine>(statement.command).routine, session);
+  } else if (const auto* drop = std::get_if<sql::DropRoutine>(&statement.command)) {
+    RevokeRoutineGrants(drop->routine, session);
+  } else if (!std::holds_alternative<sql::AlterRoutine>(statement.command)) {
+    return;
+  }
+  // No leaf checks the version of a routine.
+  session.WaitForAggregators("routines");
+}
+
 template <typename Statement>
 Status RunSchemaChange(const Statement& statement, const Request& request) {
   Session& session = request.session;
-  ddl::SessionContext context = MakeSessionContext(session, ChooseDefiner(statement, session));
+  TL_ASSIGN_OR_RETURN(const AccountName definer, ChooseDefiner(statement, session));
+  ddl::SessionContext context = MakeSessionContext(session, definer);
   context.admit_changed_tables = [&session](std::span<const TableId> table_ids) {
     return session.table_locks().AdmitChangedTables(table_ids);
   };
@@ -276,6 +312,9 @@ Status RunSchemaChange(const Statement& statement, const Request& request) {
   for (const Status& warning : outcome.warnings) session.evaluation().warnings.Add(warning);
   for (const Status& note : outcome.notes) {
     session.evaluation().warnings.Add(note, Warning::Level::kNote);
+  }
+  if constexpr (std::is_same_v<Statement, sql::DdlStatement>) {
+    FinishRoutineChange(statement, outcome, session);
   }
   return ImportAccounts(outcome.account_entries, session);
 }
@@ -315,6 +354,7 @@ Status ExecuteStatement(const sql::DdlStatement& original, const Request& reques
       truncate != nullptr && IsStatementStatisticsTable(truncate->table, session)) {
     return ResetStatementStatistics(session);
   }
+  TL_RETURN_IF_ERROR(CheckCollationVersions(session.statement_text(), session));
   if (ConcernsTemporaryTable(statement, session))
     return ExecuteTemporaryTableStatement(statement, request);
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(

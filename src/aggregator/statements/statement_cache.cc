@@ -20,7 +20,8 @@ Status PreparedText::ReserveMemory(size_t connection_size) const {
 }
 
 StatementCache::StatementCache(size_t thread_count)
-    : plans_(std::min(kMaxPlanCacheSize, GetMemoryBudget() / 8 / thread_count)) {}
+    : plans_(std::min(kMaxPlanCacheSize, GetMemoryBudget() / 8 / thread_count)),
+      routines_(std::min(kMaxPlanCacheSize, GetMemoryBudget() / 16 / thread_count)) {}
 
 StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::string_view text,
                                                                       sql::Dialect dialect,

@@ -20,6 +20,10 @@
 #include "sql/ast.h"
 #include "sql/dialect.h"
 
+namespace twinleaf::ddl {
+struct CompiledRoutine;
+}
+
 namespace twinleaf::aggregator {
 
 // A plan with everything that the server needs in order to run it.
@@ -51,6 +55,8 @@ struct ExecutablePlan {
   mutable std::shared_ptr<const optimizer::EstimateInputs> estimate_inputs;
   std::shared_ptr<ExecutablePlan> guessed_plan;  // Set in a variant.
   bool is_cacheable = false;
+  binder::FunctionEffects function_effects = binder::FunctionEffects::kNoCalls;
+  bool is_single_row_insert = false;  // With VALUES.
   bool is_query = false;
   bool is_select = false;  // Not the query of SET or DO.
   bool is_insert = false;
@@ -98,10 +104,12 @@ class StatementCompiler;
 // What one SQL thread remembers about the statements that it has seen. Its size is bounded.
 class StatementCache {
  public:
-  // The plans of `thread_count` such caches take at most an eighth of the node's memory budget.
+  // The plans of `thread_count` such caches take at most an eighth of the node's memory budget, and
+  // their routines a sixteenth.
   explicit StatementCache(size_t thread_count);
 
   planner::PlanCache<ExecutablePlan>& plans() { return plans_; }
+  planner::PlanCache<ddl::CompiledRoutine>& routines() { return routines_; }
 
   // Checks the syntax of `text`, which may have parameter markers, unless it has done so before.
   // Equal texts give the same object for as long as it exists.
@@ -112,6 +120,7 @@ class StatementCache {
   using TextIndex = absl::flat_hash_map<absl::string_view, std::weak_ptr<const PreparedText>>;
 
   planner::PlanCache<ExecutablePlan> plans_;
+  planner::PlanCache<ddl::CompiledRoutine> routines_;
   // By key. A text removes its entry when it is destroyed, which can be after this object.
   std::shared_ptr<TextIndex> texts_ = std::make_shared<TextIndex>();
   // For clients that prepare and close a statement at each use.

@@ -5,16 +5,13 @@
 
 namespace twinleaf::aggregator {
 
-// No stored program can be created, so this answers as MySQL does for one that does not exist.
+// No trigger or event can be created, so this answers as MySQL does for one that does not exist.
 Status ExecuteStatement(const sql::DropStoredProgramStatement& statement, const Request& request) {
   Session& session = request.session;
-  TL_ASSIGN_OR_RETURN(const std::string database, session.ResolveDatabase(statement.name.database));
+  TL_RETURN_IF_ERROR(session.ResolveDatabase(statement.name.database).status());
   TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
-  Status error = MakeError(errors::kUnknownFunction, "{} {}.{} does not exist", statement.type,
-                           database, statement.name.name);
-  if (statement.type == "TRIGGER") {
-    error = MakeError(errors::kUnknownTrigger, "Trigger does not exist");
-  } else if (statement.type == "EVENT" && statement.if_exists) {
+  Status error = MakeError(errors::kUnknownTrigger, "Trigger does not exist");
+  if (statement.type == "EVENT" && statement.if_exists) {
     error = MakeError(errors::kUnknownFunction, "Event {} does not exist", statement.name.name);
   } else if (statement.type == "EVENT") {
     error = MakeError(errors::kUnknownEvent, "Unknown event '{}'", statement.name.name);

@@ -18,6 +18,7 @@
 #include "binlog/source/column_order.h"
 #include "binlog/source/schema_change_effect.h"
 #include "binlog/source/value_decoding.h"
+#include "binlog/sql_mode_flags.h"
 #include "sql/lexer.h"
 #include "sql/parser.h"
 #include "sql/text_conversion.h"
@@ -32,15 +33,10 @@ namespace {
 constexpr uint64_t kPipesAsConcat = 1 << 1;
 constexpr uint64_t kAnsiQuotes = 1 << 2;
 constexpr uint64_t kNoBackslashEscapes = 1 << 20;
-constexpr std::pair<uint64_t, const char*> kSupportedModes[] = {
-    {kPipesAsConcat, "PIPES_AS_CONCAT,"},
-    {kAnsiQuotes, "ANSI_QUOTES,"},
-    {kNoAutoValueOnZero, "NO_AUTO_VALUE_ON_ZERO,"},
-    {kNoBackslashEscapes, "NO_BACKSLASH_ESCAPES,"},
-    {1 << 21, "STRICT_TRANS_TABLES,"},
-    {1 << 22, "STRICT_ALL_TABLES,"},
-    {1 << 23, "NO_ZERO_IN_DATE,"},
-    {1 << 24, "NO_ZERO_DATE,"}};
+// The modes that decide what a change of a table or view does. A routine keeps all of its modes.
+constexpr std::string_view kModesOfSchemaChanges =
+    "PIPES_AS_CONCAT,ANSI_QUOTES,NO_AUTO_VALUE_ON_ZERO,NO_BACKSLASH_ESCAPES,STRICT_TRANS_TABLES,"
+    "STRICT_ALL_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE";
 // sql_require_primary_key and default_table_encryption, which change no row.
 constexpr uint8_t kIgnoredFlagVariables[] = {19, 20};
 
@@ -242,6 +238,15 @@ Status CheckSameForeignKeys(const SourceStatement& statement, const sql::DdlStat
       "an ALTER TABLE that both renames and may rebuild the parent of a referential action");
 }
 
+bool CreatesRoutine(const SourceStatement& statement) {
+  constexpr std::string_view kKinds[] = {"function", "procedure", "index", "table", "view"};
+  const std::vector<std::string> tokens =
+      ListLowerCaseTokens(statement.text, GetDialect(statement.sql_mode_flags));
+  const auto kind = std::ranges::find_first_of(tokens, kKinds);
+  return kind != tokens.end() && tokens[0] == "create" &&
+         (*kind == kKinds[0] || *kind == kKinds[1]);
+}
+
 // Returns the database of each object that a schema change names as its subject or as a new name.
 std::vector<std::string> ListChangedDatabases(const SourceStatement& statement) {
   constexpr std::string_view kKinds[] = {"database", "event", "function", "index",   "procedure",
@@ -437,9 +442,9 @@ bool SourceStatement::IsLocalToSource() const {
 }
 
 std::string SourceStatement::FormatSettings() const {
-  std::string modes;
-  for (const auto& [flag, mode] : kSupportedModes)
-    modes += (sql_mode_flags & flag) != 0 ? mode : "";
+  const std::string modes =
+      DecodeSqlMode(CreatesRoutine(*this) ? sql_mode_flags
+                                          : sql_mode_flags & EncodeSqlMode(kModesOfSchemaChanges));
   const Collation collation =
       FindCollationById(connection_collation_id).value_or(kDefaultCollation);
   const int64_t microseconds = time.time_since_epoch() / std::chrono::microseconds(1);
@@ -493,12 +498,13 @@ StatusOr<std::string> SourceStatement::TranslateSchemaChange(
     const SchemaChangeTarget& target) const {
   const sql::Dialect dialect = GetDialect(sql_mode_flags);
   TL_ASSIGN_OR_RETURN(std::string result, DecodeText(*this));
-  RemoveLoggedViewSecurity(result);
+  if (!CreatesRoutine(*this)) RemoveLoggedViewSecurity(result);
   TL_ASSIGN_OR_RETURN(const sql::Statement parsed, sql::ParseStatement(result, {dialect}));
   const auto* change = std::get_if<sql::DdlStatement>(&parsed.node);
   if (change == nullptr) {
     return MakeUnsupportedError("replicated statements other than schema changes");
   }
+  if (std::holds_alternative<sql::CreateRoutine>(change->command)) return result;
   const std::vector<std::string> tokens = ListLowerCaseTokens(result, dialect);
   TL_RETURN_IF_ERROR(CheckSameForeignKeys(*this, *change, tokens, target.catalog));
   TL_RETURN_IF_ERROR(CheckSameEffect(*this, *change, tokens, target));

@@ -5,6 +5,7 @@
 
 #include "archive/settings.h"
 #include "base/errors.h"
+#include "catalog/routine.h"
 #include "ddl/backup/backup.h"
 #include "ddl/backup/log_archive.h"
 #include "ddl/backup/segment_file.h"
@@ -207,6 +208,7 @@ class BackupWriter {
     catalog::CatalogEditor entries(empty_catalog);
     entries.PutDatabase(database_);
     for (const auto& [name, view] : database_.views) entries.PutView(view);
+    for (const auto& [id, routine] : database_.routines) entries.PutRoutine(*routine);
     for (const auto& [name, source] : database_.tables) {
       TL_ASSIGN_OR_RETURN(const execution::AutoIncrementValue value,
                           execution::ReadAutoIncrementValue(client_, *source));

@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <iterator>
 #include <map>
@@ -10,6 +12,7 @@
 
 #include "archive/archive_pin.h"
 #include "base/errors.h"
+#include "catalog/routine.h"
 #include "ddl/backup/backup.h"
 #include "ddl/backup/log_archive.h"
 #include "ddl/backup/restore_point.h"
@@ -77,10 +80,24 @@ class Restorer {
     const TableId table_id = statement_.table ? hidden_tables_[0].id : 0;
     std::ranges::move(ReportRestoredConstraints(name_, table_id, job_),
                       std::back_inserter(result_.warnings));
+    if (!statement_.table && name_ != source_.name) ReportRoutinesOfSource();
     return result_;
   }
 
  private:
+  // The text of a routine is restored unchanged, so a copy could write to the original database.
+  void ReportRoutinesOfSource() {
+    for (const auto& [id, routine] : source_.routines) {
+      if (!absl::StrContains(routine->body(), source_.name + ".") &&
+          !absl::StrContains(routine->body(), source_.name + "`.")) {
+        continue;
+      }
+      result_.warnings.push_back(MakeError(
+          errors::kInternal, "The restored {} {}.{} may still refer to the database '{}'",
+          catalog::GetRoutineType(routine->is_function()), name_, routine->name(), source_.name));
+    }
+  }
+
   Status RunJob() {
     row_count_ = entry_count_ = 0;
     TL_RETURN_IF_ERROR(job_.Start([this](ChangeBuilder& builder) { return Plan(builder); }));
@@ -358,7 +375,7 @@ class Restorer {
     return statement_.table ? OkStatus() : PlanDatabase(load, publication, rollback, builder);
   }
 
-  // Adds the entries of the database and of its views.
+  // Adds the entries of the database and of its views and routines.
   Status PlanDatabase(Step& load, Step& publication, Step& rollback, ChangeBuilder& builder) const {
     const catalog::Database& source = source_;
     const std::string hidden_name = MakeInternalName(name_);
@@ -379,6 +396,14 @@ class Restorer {
       TL_ASSIGN_OR_RETURN(const sql::QueryPointer query, sql::ParseQuery(view.query));
       view.query = sql::FormatQuery(*query, {.rename_database = rename_database});
       entries.PutView(view);
+    }
+    for (const auto& [id, stored] : source.routines) {
+      if (builder.session().active_version < cluster_version::kPeakLoad) {
+        return MakeUnsupportedError("stored routines before FINALIZE UPGRADE");
+      }
+      catalog::Routine routine = *stored;
+      routine.set_database(name_);
+      entries.PutRoutine(std::move(routine));
     }
     AddEntries(entries, publication);
     return OkStatus();

@@ -150,7 +150,7 @@ bool AffectsDatabase(const topology::SchemaChange& change, std::string_view data
       return (entry.has_old_value() && is_own_table(entry.old_value())) ||
              (entry.has_new_value() && is_own_table(entry.new_value()));
     }
-    if (key.starts_with(catalog::kViewPrefix)) return catalog::ParseViewKey(key).first == database;
+    if (catalog::IsObjectKey(key)) return catalog::ParseObjectKey(key).first == database;
     return key.starts_with(catalog::kDatabasePrefix) &&
            key.substr(catalog::kDatabasePrefix.size()) == database;
   });

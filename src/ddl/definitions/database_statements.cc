@@ -137,6 +137,7 @@ Status PlanChange(const sql::DropDatabase& statement, ChangeBuilder& builder) {
     entries.DeleteView(view.database, name);
     RaiseViewBarrier({view.database, name}, builder, step);
   }
+  for (const auto& [id, routine] : database->routines) entries.DeleteRoutine(*routine);
   entries.DeleteDatabase(statement.name);
   AddEntries(entries, step);
   builder.result().affected_rows = database->tables.size() + database->views.size();
@@ -221,6 +222,11 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   for (const auto& [view_database, view_name, use] : plan.definer_uses) {
     if (!session.check_select_privilege || !view_name.empty()) continue;
     TL_RETURN_IF_ERROR(session.check_select_privilege({use.database, use.name}));
+  }
+  const catalog::View* old_view = builder.catalog().FindView(name.database, name.name);
+  view.is_invoker = statement.is_invoker.value_or(statement.must_exist && old_view->is_invoker);
+  if (view.is_invoker && session.active_version < cluster_version::kPeakLoad) {
+    return MakeUnsupportedError("SQL SECURITY INVOKER before FINALIZE UPGRADE");
   }
   view.creator_name = session.account_name;
   view.creator_host = session.account_host;

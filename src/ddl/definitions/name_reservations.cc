@@ -68,8 +68,8 @@ struct NameChanges {
   static void AddEntry(std::string_view key, NameSet& names) {
     if (key.starts_with(catalog::kDatabasePrefix)) {
       names.insert(MakeName(key.substr(catalog::kDatabasePrefix.size()), ""));
-    } else if (key.starts_with(catalog::kViewPrefix)) {
-      const auto [database, name] = catalog::ParseViewKey(key);
+    } else if (catalog::IsObjectKey(key)) {
+      const auto [database, name] = catalog::ParseObjectKey(key);
       names.insert(MakeName(database, name));
     }
   }

@@ -26,6 +26,11 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
 void RaiseViewBarrier(const sql::TableName& name, const ChangeBuilder& builder, Step& step);
 Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder);
 
+// routines.cc
+Status PlanChange(const sql::CreateRoutine& statement, ChangeBuilder& builder);
+Status PlanChange(const sql::AlterRoutine& statement, ChangeBuilder& builder);
+Status PlanChange(const sql::DropRoutine& statement, ChangeBuilder& builder);
+
 // table_statements.cc
 // Fails if foreign keys are checked and a table that `step` keeps references one that it drops.
 Status CheckDroppedParents(const Step& step, const ChangeBuilder& builder);

@@ -130,6 +130,25 @@ Value SetUserVariable(const Invocation& call) {
   return value;
 }
 
+StatusOr<Value> CallStoredFunction(const Invocation& call) {
+  constexpr size_t kFirstIndex = StoredFunctionCall::kResultTypeIndex + 1;
+  std::vector<DataType> types;
+  for (size_t i = kFirstIndex; i < call.size(); ++i) types.push_back(call.GetType(i));
+  return call.context.session->CallStoredFunction(
+      {call.GetString(0), call.GetString(1), call.GetString(2), call.GetString(3), call.node.type(),
+       call.arguments.subspan(kFirstIndex), types});
+}
+
+StatusOr<ExpressionPtr> BindStoredFunction(Expression::Definition definition) {
+  const auto infer_type = [](const TypeInput& input) {
+    return input.GetType(StoredFunctionCall::kResultTypeIndex);
+  };
+  if (definition.arguments[StoredFunctionCall::kResultTypeIndex]->type().IsString()) {
+    definition.coercibility = Coercibility::kImplicit;
+  }
+  return BindKernel(std::move(definition), infer_type, UnwrapResult<CallStoredFunction>);
+}
+
 constexpr unsigned kEffect = kNeedsSession | kVolatile | Function::kAcceptsNull;
 constexpr unsigned kPresent = kNeedsSession | Function::kNeverNull;
 
@@ -175,6 +194,10 @@ constexpr Function kSessionFunctions[] = {
      kNeedsSession | Function::kAcceptsNull},
     {FunctionId::kGetDecimalVariable, "get_decimal_variable", "x",
      [](const TypeInput&) { return DataType::Numeric(20, 0); }, GetDecimalVariable, kNeedsSession},
+    {FunctionId::kStoredFunction, "stored_function", "vvvvv|v*", BindStoredFunction,
+     kNeedsSession | Function::kAcceptsNull},
+    {FunctionId::kStoredFunctionWithEffects, "stored_function_with_effects", "vvvvv|v*",
+     BindStoredFunction, kEffect},
     {FunctionId::kSetUserVariable, "set_user_variable", "xv", InferUserVariable, SetUserVariable,
      kEffect},
 };

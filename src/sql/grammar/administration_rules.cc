@@ -75,7 +75,6 @@ std::string ReadPrivilege(TokenStream& tokens) {
 }
 
 TableName ReadPrivilegeObject(TokenStream& tokens) {
-  tokens.RefuseAny({"FUNCTION", "PROCEDURE"}, "privileges on a ");
   tokens.Accept("TABLE");
   const auto read_part = [&]() -> std::string {
     if (tokens.Accept("*")) return "*";
@@ -93,7 +92,11 @@ void ReadPrivilegeChange(TokenStream& tokens, AccountStatement& statement) {
   const bool is_grant = statement.kind == AccountStatement::Kind::kGrant;
   statement.privileges = ReadList(tokens, ReadPrivilege);
   if (tokens.Accept("ON")) {
+    if (tokens.IsAny({"FUNCTION", "PROCEDURE"})) {
+      statement.routine_type = absl::AsciiStrToUpper(tokens.ReadName());
+    }
     statement.object = ReadPrivilegeObject(tokens);
+    if (!statement.routine_type.empty() && statement.object.name == "*") tokens.FailSyntax();
   } else if (!is_grant && statement.privileges.front() == "ALL") {
     statement.object = {"*", "*"};
     statement.revokes_all_objects = true;

@@ -375,19 +375,16 @@ AlterTable ReadCreateIndex(TokenStream& tokens) {
 // Starts after CREATE [OR REPLACE] or ALTER.
 CreateView ReadView(TokenStream& tokens, CreateView create) {
   AcceptAlgorithmOption(tokens);
-  if (tokens.Accept("DEFINER =")) {
-    UserName definer = ReadUserName(tokens);
-    if (definer.name.empty() && !definer.is_current_user) {
-      tokens.FailUnsupported("anonymous accounts");
-    }
-    create.definer_name = std::move(definer.name);
-    create.definer_host = std::move(definer.host);
+  ReadDefiner(tokens, create.definer_name, create.definer_host);
+  if (tokens.Accept("SQL SECURITY DEFINER")) {
+    create.is_invoker = false;
+  } else if (tokens.Accept("SQL SECURITY INVOKER")) {
+    create.is_invoker = true;
+    tokens.RefuseAny({"MATERIALIZED"}, "SQL SECURITY INVOKER with ");
   }
-  tokens.Accept("SQL SECURITY DEFINER");
-  tokens.RefuseAny({"SQL SECURITY INVOKER"});
-  tokens.RefuseAny({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "ROLE", "TABLESPACE", "SERVER",
-                    "RESOURCE GROUP", "INSTANCE"},
-                   create.must_exist ? "ALTER " : "CREATE ");
+  tokens.RefuseAny(
+      {"TRIGGER", "EVENT", "ROLE", "TABLESPACE", "SERVER", "RESOURCE GROUP", "INSTANCE"},
+      create.must_exist ? "ALTER " : "CREATE ");
   create.is_materialized = tokens.Accept("MATERIALIZED");
   if (create.is_materialized && create.or_replace)
     tokens.FailUnsupported("replacing a materialized view");
@@ -551,8 +548,7 @@ DdlStatement ReadDrop(TokenStream& tokens) {
     }
     return {std::move(alter)};
   }
-  tokens.RefuseAny({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "ROLE", "TABLESPACE", "SERVER"},
-                   "DROP ");
+  tokens.RefuseAny({"TRIGGER", "EVENT", "ROLE", "TABLESPACE", "SERVER"}, "DROP ");
   DropTables drop{.is_materialized = tokens.Accept("MATERIALIZED VIEW")};
   drop.is_view = drop.is_materialized || tokens.Accept("VIEW");
   drop.is_temporary = !drop.is_view && tokens.Accept("TEMPORARY");

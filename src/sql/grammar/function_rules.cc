@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sql/grammar/program_scope.h"
 #include "sql/grammar/rules.h"
 
 namespace twinleaf::sql {
@@ -171,14 +172,28 @@ ExpressionPointer ReadMatch(TokenStream& tokens) {
   return FinishNode(tokens, std::move(node));
 }
 
+// Only a stored function has a database.
+ExpressionPointer ReadQualifiedCall(TokenStream& tokens) {
+  Expression node{.kind = Expression::Kind::kFunction, .database = tokens.ReadIdentifier()};
+  tokens.Expect(".");
+  node.name = tokens.ReadLowerCaseName();
+  if (!tokens.Accept("( )")) node.arguments = ReadParenthesizedList(tokens, ReadExpression);
+  if (tokens.scope() != nullptr) {
+    tokens.scope()->program().function_names.insert({node.database, node.name});
+  }
+  return FinishNode(tokens, std::move(node));
+}
+
 }  // namespace
 
 ExpressionPointer AcceptFunctionCall(TokenStream& tokens) {
   if (tokens.Accept("MATCH")) return ReadMatch(tokens);
+  if (tokens.Is(".", 1) && tokens.Is("(", 3)) return ReadQualifiedCall(tokens);
   Expression node{.kind = Expression::Kind::kFunction, .name = AcceptKeywordFunction(tokens)};
   if (node.name.empty()) {
     if (!tokens.Is("(", 1) || !IsFunctionName(tokens)) return nullptr;
     node.name = tokens.ReadLowerCaseName();
+    if (tokens.scope() != nullptr) tokens.scope()->program().function_names.insert({"", node.name});
   }
   if (!tokens.Accept("(")) return FinishNode(tokens, std::move(node));
   ReadArguments(tokens, node);

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "base/errors.h"
+#include "sql/grammar/program_scope.h"
 #include "sql/grammar/rules.h"
 #include "types/collation.h"
 
@@ -95,7 +97,8 @@ ExpressionPointer ReadVariable(TokenStream& tokens) {
 }
 
 ExpressionPointer ReadColumnWithPath(TokenStream& tokens) {
-  ExpressionPointer node = ReadColumn(tokens);
+  ExpressionPointer node = AcceptProgramVariable(tokens);
+  if (node == nullptr) node = ReadColumn(tokens);
   if (!tokens.IsAny({"->", "->>"})) return node;
   const bool unquotes = tokens.Advance().text == "->>";
   node = MakeCall(tokens, "json_extract",
@@ -169,6 +172,7 @@ ExpressionPointer ReadPrimary(TokenStream& tokens) {
   }
   if (tokens.IsAny({"@", "@@"})) return ReadVariable(tokens);
   if (tokens.Accept("{")) return ReadOdbcEscape(tokens);
+  if (ExpressionPointer call = AcceptFunctionCall(tokens)) return call;
   return ReadColumnWithPath(tokens);
 }
 
@@ -177,7 +181,6 @@ ExpressionPointer ReadColumn(TokenStream& tokens) {
   for (int i = 0; i < 2 && tokens.Accept("."); ++i) {
     node.database = std::exchange(node.table, std::exchange(node.name, tokens.ReadIdentifier()));
   }
-  if (tokens.Is("(") && !node.table.empty()) tokens.FailUnsupported("stored functions");
   return FinishNode(tokens, std::move(node));
 }
 
@@ -186,6 +189,25 @@ std::string ReadVariableName(TokenStream& tokens) {
   std::string name = tokens.ReadLowerCaseName();
   while (tokens.Accept(".")) name += "." + tokens.ReadLowerCaseName();
   return ConvertCase(name, LetterCase::kLower, kDefaultCollation);
+}
+
+ExpressionPointer AcceptProgramVariable(TokenStream& tokens) {
+  if (tokens.scope() == nullptr || !tokens.IsIdentifier() || tokens.Is(".", 1)) return nullptr;
+  ExpressionPointer variable = tokens.scope()->MakeOperand(tokens.PeekDecoded());
+  if (variable != nullptr) tokens.Advance();
+  return variable;
+}
+
+ExpressionPointer ReadVariableTarget(TokenStream& tokens) {
+  if (tokens.Accept("@")) {
+    return FinishNode(tokens, {.kind = Kind::kUserVariable, .name = ReadVariableName(tokens)});
+  }
+  const std::string name = tokens.ReadIdentifier();
+  if (ExpressionPointer target = tokens.scope() ? tokens.scope()->MakeTarget(name) : nullptr) {
+    return target;
+  }
+  tokens.Fail(MakeError(errors::kUndeclaredVariable, "Undeclared variable: {}", name));
+  return MakeLiteral(LiteralKind::kNull);
 }
 
 VariableScope ReadVariablePrefix(TokenStream& tokens) {

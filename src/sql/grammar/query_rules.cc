@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "sql/grammar/program_scope.h"
 #include "sql/grammar/rules.h"
 
 namespace twinleaf::sql {
@@ -345,10 +346,10 @@ class QueryReader {
     if (statement_ == nullptr || !statement_->into_variables.empty() || !tokens_.Accept("INTO"))
       return;
     tokens_.RefuseAny({"OUTFILE", "DUMPFILE"}, "SELECT INTO ");
-    statement_->into_variables = ReadList(tokens_, [](TokenStream& inner) {
-      inner.Expect("@");
-      return ReadVariableName(inner);
-    });
+    statement_->into_targets = ReadList(tokens_, ReadVariableTarget);
+    for (const ExpressionPointer& target : statement_->into_targets) {
+      statement_->into_variables.push_back(target->name);
+    }
   }
 
   TokenStream& tokens_;
@@ -366,6 +367,13 @@ CommonTable ReadCommonTable(TokenStream& tokens) {
 }
 
 ExpressionPointer ReadLimitValue(TokenStream& tokens) {
+  if (ExpressionPointer variable = AcceptProgramVariable(tokens)) {
+    if (variable->type->kind > TypeName::Kind::kBigInt) {
+      tokens.Fail(MakeError(errors::kNonIntegerLimitVariable,
+                            "A variable of a non-integer based type in LIMIT clause"));
+    }
+    return variable;
+  }
   uint64_t value = 0;
   if (!tokens.Is("?") && (tokens.Peek().kind != TokenKind::kInteger ||
                           ClassifyInteger(tokens.Peek().text, &value) == LiteralKind::kDecimal)) {
@@ -393,6 +401,7 @@ uint64_t FindMaxExecutionTime(const TokenStream& tokens) {
 std::string ReadIdentifier(TokenStream& tokens) { return tokens.ReadIdentifier(); }
 
 TableName ReadTableName(TokenStream& tokens) {
+  if (tokens.scope() != nullptr) tokens.scope()->program().names_tables = true;
   TableName table{.name = tokens.ReadIdentifier()};
   if (!tokens.Is(". *") && tokens.Accept(".")) {
     table.database = std::exchange(table.name, tokens.ReadIdentifier());

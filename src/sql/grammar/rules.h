@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/ast.h"
+#include "sql/ast_program.h"
 #include "sql/grammar/token_stream.h"
 
 // The rules of the recursive-descent parser that several files use. A rule that returns a pointer
@@ -75,6 +76,10 @@ ExpressionPointer ReadPrimary(TokenStream& tokens);
 ExpressionPointer ReadColumn(TokenStream& tokens);
 // Reads the name after @ or @@, with the dots that it contains.
 std::string ReadVariableName(TokenStream& tokens);
+// Returns null, and reads nothing, unless a variable of the enclosing stored program is next.
+ExpressionPointer AcceptProgramVariable(TokenStream& tokens);
+// Reads a user variable or a variable of the enclosing stored program that gets a value.
+ExpressionPointer ReadVariableTarget(TokenStream& tokens);
 // Reads the optional prefix of a system variable after @@, such as `GLOBAL.`.
 VariableScope ReadVariablePrefix(TokenStream& tokens);
 
@@ -142,10 +147,37 @@ std::optional<RoleStatement> AcceptRoleStatement(TokenStream& tokens);
 std::optional<ClusterStatement> AcceptClusterStatement(TokenStream& tokens);
 std::optional<ReplicationStatement> AcceptReplicationStatement(TokenStream& tokens);
 
+// routine_rules.cc
+
+// These return nothing, and read nothing, if another kind of statement is next.
+std::optional<DdlStatement> AcceptRoutineStatement(TokenStream& tokens);
+std::optional<CallStatement> AcceptCall(TokenStream& tokens);
+// Reads an optional DEFINER clause. Leaves both strings empty for the current user.
+void ReadDefiner(TokenStream& tokens, std::string& name, std::string& host);
+
+// condition_rules.cc
+
+std::optional<SignalStatement> AcceptSignal(TokenStream& tokens);
+std::optional<GetDiagnosticsStatement> AcceptGetDiagnostics(TokenStream& tokens);
+// Reads an error number or an SQLSTATE.
+ConditionValue ReadConditionValue(TokenStream& tokens);
+// Also accepts the name of a condition, and the classes that a handler can name.
+ConditionValue ReadHandledCondition(TokenStream& tokens);
+
+// program_rules.cc
+
+// Reads a type with an optional COLLATE clause.
+TypeName ReadVariableType(TokenStream& tokens);
+// Reads the body of the program of `tokens.scope()`.
+void ReadProgramBody(TokenStream& tokens);
+
 // statement_rules.cc
 
 // Reads an optional GLOBAL, SESSION or LOCAL.
 VariableScope ReadScope(TokenStream& tokens);
+// Appends one element of the list of SET to `statement`. A scope keyword replaces `scope`, and so
+// applies until the next one.
+void ReadSetElement(TokenStream& tokens, VariableScope& scope, SetStatement& statement);
 Statement ReadStatement(TokenStream& tokens);
 
 }  // namespace twinleaf::sql

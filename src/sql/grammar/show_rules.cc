@@ -27,6 +27,8 @@ constexpr ShowSubject kShowSubjects[] = {
     {"CREATE SCHEMA", ShowKind::kCreateDatabase},
     {"CREATE TABLE", ShowKind::kCreateTable},
     {"CREATE VIEW", ShowKind::kCreateView},
+    {"CREATE PROCEDURE", ShowKind::kCreateProcedure},
+    {"CREATE FUNCTION", ShowKind::kCreateFunction},
     {"TRIGGERS", ShowKind::kTriggers},
     {"EVENTS", ShowKind::kEvents},
     {"PROCEDURE STATUS", ShowKind::kProcedureStatus},
@@ -76,6 +78,8 @@ void ReadShowObject(TokenStream& tokens, ShowStatement& show) {
       break;
     case ShowKind::kCreateTable:
     case ShowKind::kCreateView:
+    case ShowKind::kCreateProcedure:
+    case ShowKind::kCreateFunction:
       show.table = ReadTableName(tokens);
       break;
     case ShowKind::kGrants:

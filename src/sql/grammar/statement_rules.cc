@@ -36,6 +36,9 @@ SetTransactionStatement ReadSetTransaction(TokenStream& tokens) {
 
 ExpressionPointer ReadSystemVariableValue(TokenStream& tokens) {
   const bool is_single_token = tokens.Is(",", 1) || tokens.Peek(1).kind == TokenKind::kEnd;
+  if (ExpressionPointer variable = is_single_token ? AcceptProgramVariable(tokens) : nullptr) {
+    return variable;
+  }
   if (is_single_token &&
       (tokens.IsIdentifier() || tokens.IsAny({"ON", "BINARY", "SYSTEM", "ALL"}))) {
     return MakeLiteral(LiteralKind::kString, tokens.ReadName());
@@ -69,25 +72,9 @@ void ReadSetNames(TokenStream& tokens, bool uses_database_collation, SetStatemen
 SetStatement ReadSet(TokenStream& tokens) {
   tokens.RefuseAny({"PERSIST", "PERSIST_ONLY", "RESOURCE GROUP"}, "SET ");
   SetStatement statement;
-  VariableScope scope = VariableScope::kSession;  // A scope keyword applies until the next one.
+  VariableScope scope = VariableScope::kSession;
   do {
-    if (const bool is_names = tokens.Accept("NAMES");
-        is_names || AcceptCharacterSetKeyword(tokens)) {
-      ReadSetNames(tokens, /*uses_database_collation=*/!is_names, statement);
-      continue;
-    }
-    VariableAssignment assignment{.is_user_variable = tokens.Accept("@")};
-    if (tokens.Accept("@@")) {
-      assignment.scope = ReadVariablePrefix(tokens);
-    } else if (!assignment.is_user_variable) {
-      if (tokens.IsAny({"GLOBAL", "SESSION", "LOCAL"})) scope = ReadScope(tokens);
-      assignment.scope = scope;
-    }
-    assignment.name = ReadVariableName(tokens);
-    if (!tokens.Accept(":=")) tokens.Expect("=");
-    assignment.value =
-        assignment.is_user_variable ? ReadExpression(tokens) : ReadSystemVariableValue(tokens);
-    statement.assignments.push_back(std::move(assignment));
+    ReadSetElement(tokens, scope, statement);
   } while (tokens.Accept(","));
   return statement;
 }
@@ -243,6 +230,25 @@ VariableScope ReadScope(TokenStream& tokens) {
   return tokens.AcceptAny({"SESSION", "LOCAL"}) ? VariableScope::kSession : VariableScope::kDefault;
 }
 
+void ReadSetElement(TokenStream& tokens, VariableScope& scope, SetStatement& statement) {
+  if (const bool is_names = tokens.Accept("NAMES"); is_names || AcceptCharacterSetKeyword(tokens)) {
+    ReadSetNames(tokens, /*uses_database_collation=*/!is_names, statement);
+    return;
+  }
+  VariableAssignment assignment{.is_user_variable = tokens.Accept("@")};
+  if (tokens.Accept("@@")) {
+    assignment.scope = ReadVariablePrefix(tokens);
+  } else if (!assignment.is_user_variable) {
+    if (tokens.IsAny({"GLOBAL", "SESSION", "LOCAL"})) scope = ReadScope(tokens);
+    assignment.scope = scope;
+  }
+  assignment.name = ReadVariableName(tokens);
+  if (!tokens.Accept(":=")) tokens.Expect("=");
+  assignment.value =
+      assignment.is_user_variable ? ReadExpression(tokens) : ReadSystemVariableValue(tokens);
+  statement.assignments.push_back(std::move(assignment));
+}
+
 Statement ReadStatement(TokenStream& tokens) {
   if (IsPlannedStatement(tokens)) return ReadPlannedStatement(tokens);
   if (tokens.IsAny(
@@ -281,16 +287,18 @@ Statement ReadStatement(TokenStream& tokens) {
   if (tokens.IsAny({"PREPARE", "EXECUTE", "DEALLOCATE PREPARE", "DROP PREPARE"})) {
     return {ReadPrepare(tokens)};
   }
-  for (const char* type : {"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT"}) {
+  if (auto routine = AcceptRoutineStatement(tokens)) return {*std::move(routine)};
+  if (auto call = AcceptCall(tokens)) return {*std::move(call)};
+  if (auto signal = AcceptSignal(tokens)) return {*std::move(signal)};
+  if (auto diagnostics = AcceptGetDiagnostics(tokens)) return {*std::move(diagnostics)};
+  for (const char* type : {"TRIGGER", "EVENT"}) {
     if (tokens.Accept(std::string("DROP ") + type)) {
       return {DropStoredProgramStatement{type, tokens.Accept("IF EXISTS"), ReadTableName(tokens)}};
     }
   }
-  tokens.RefuseAny({"CALL",        "XA",          "HANDLER",         "HELP",      "LOAD XML",
-                    "REPAIR",      "RENAME USER", "RESET",           "PURGE",     "CHANGE",
-                    "START",       "STOP",        "INSTALL",         "UNINSTALL", "SHUTDOWN",
-                    "RESTART",     "SIGNAL",      "GET DIAGNOSTICS", "BINLOG",    "CLONE",
-                    "IMPORT TABLE"});
+  tokens.RefuseAny({"XA", "HANDLER", "HELP", "LOAD XML", "REPAIR", "RENAME USER", "RESET", "PURGE",
+                    "CHANGE", "START", "STOP", "INSTALL", "UNINSTALL", "SHUTDOWN", "RESTART",
+                    "BINLOG", "CLONE", "IMPORT TABLE"});
   if (tokens.IsAtEnd()) return {EmptyStatement{}};
   return {ReadDdl(tokens)};
 }

@@ -25,16 +25,26 @@ Status MakeSyntaxError(std::string_view text, size_t offset) {
 
 TokenStream::TokenStream(std::string_view text, const ParseOptions& options,
                          std::span<const ExtractedLiteral> extracted_literals)
-    : text_(text), options_(options), extracted_literals_(extracted_literals) {
-  Lexer lexer(text, options.dialect);
-  std::vector<uint32_t> open_indexes;
+    : text_(text),
+      options_(options),
+      extracted_literals_(extracted_literals),
+      lexer_(text, options.dialect) {
   tokens_.reserve(kInitialTokenCapacity);
   closing_indexes_.reserve(kInitialTokenCapacity);
-  while (tokens_.empty() || tokens_.back().kind != TokenKind::kEnd) {
-    Token token = lexer.ReadToken();
+  AppendTokens(SIZE_MAX);
+}
+
+void TokenStream::AppendTokens(size_t max_offset) {
+  std::vector<uint32_t> open_indexes;
+  do {
+    Token token = lexer_.ReadToken();
     const auto index = static_cast<uint32_t>(tokens_.size());
+    const auto offset = static_cast<size_t>(token.text.data() - text_.data());
     if (token.kind == TokenKind::kInvalid) {
-      Fail(MakeSyntaxError(text, token.text.data() - text.data()));
+      Fail(MakeSyntaxError(text_, offset));
+    } else if (offset > max_offset) {
+      Fail(MakeError(errors::kStatementTooLarge, "A stored program can have at most {} bytes",
+                     kMaxProgramSize));
     } else if (index > kMaxTokenCount) {
       Fail(MakeTokenLimitError());
     } else if (token.text == "(") {
@@ -47,12 +57,18 @@ TokenStream::TokenStream(std::string_view text, const ParseOptions& options,
     if (token.text == ";" || !status_.ok()) token.kind = TokenKind::kEnd;
     tokens_.push_back(token);
     closing_indexes_.push_back(index);
-  }
+  } while (tokens_.back().kind != TokenKind::kEnd);
   if (status_.ok()) {
-    remaining_text_ = text.substr(text.size() - lexer.SkipToNextStatement());
+    remaining_text_ = text_.substr(text_.size() - Lexer(lexer_).SkipToNextStatement());
   } else {
     position_ = tokens_.size() - 1;
   }
+}
+
+void TokenStream::ExpectSemicolon() {
+  if (!status_.ok() || !IsAtEnd() || Peek().text != ";") return FailSyntax();
+  ++position_;
+  AppendTokens(kMaxProgramSize);
 }
 
 const Token& TokenStream::Advance() {
@@ -114,8 +130,14 @@ bool TokenStream::IsIdentifier(size_t distance) const {
 }
 
 std::string TokenStream::ReadDecoded() {
-  if (IsAtEnd()) return {};
-  const Token& token = Advance();
+  std::string bytes = PeekDecoded();
+  Advance();
+  return bytes;
+}
+
+std::string TokenStream::PeekDecoded(size_t distance) const {
+  const Token& token = Peek(distance);
+  if (token.kind == TokenKind::kEnd) return {};
   std::string bytes(token.text.size(), '\0');
   bytes.resize(DecodeToken(token, dialect(), bytes.data()));
   return bytes;
@@ -165,7 +187,7 @@ ExpressionPointer TokenStream::AcceptParameter() {
       return nullptr;
     }
     kind = extracted_literals_[parameter_count_].kind;
-  } else if (!options_.allows_parameters || !Is("?")) {
+  } else if (!options_.allows_parameters || scope_ != nullptr || !Is("?")) {
     return nullptr;
   }
   Advance();
@@ -178,6 +200,24 @@ std::string_view TokenStream::GetTextFrom(const Token& first) const {
   if (&Peek() == &first) return {};
   const std::string_view last = tokens_[position_ - 1].text;
   return {first.text.data(), last.data() + last.size()};
+}
+
+std::string TokenStream::CopyTextFrom(const char* start) const {
+  if (!status_.ok()) return {};
+  std::string copy;
+  Lexer lexer(text_, dialect());
+  const char* previous_end = start;
+  for (size_t index = 0; index < position_; ++index) {
+    const bool was_in_comment = lexer.is_in_versioned_comment();
+    const std::string_view token = lexer.ReadToken().text;
+    if (token.data() < start) continue;
+    const std::string_view gap(previous_end, token.data());
+    const bool has_delimiter = was_in_comment != lexer.is_in_versioned_comment() ||
+                               gap.find("/*!") != std::string_view::npos;
+    copy.append(has_delimiter && !gap.empty() ? " " : gap).append(token);
+    previous_end = token.data() + token.size();
+  }
+  return copy;
 }
 
 void TokenStream::Fail(Status status) {

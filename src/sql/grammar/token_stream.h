@@ -16,6 +16,8 @@
 
 namespace twinleaf::sql {
 
+class ProgramScope;
+
 // The tokens of one statement and the state of its parse. The first error is kept and moves the
 // stream to its end, where nothing matches, so rules need no error handling: they return a partial
 // node, which the caller of the top rule discards.
@@ -47,6 +49,8 @@ class TokenStream {
   }
   const Token& Advance();
   bool IsAtEnd() const { return Peek().kind == TokenKind::kEnd; }
+  // Continues behind the semicolon that is next, as the body of a stored program does.
+  void ExpectSemicolon();
 
   bool Is(std::string_view phrase, size_t distance = 0) const {
     return MatchPhrase(phrase, distance) != 0;
@@ -70,12 +74,16 @@ class TokenStream {
   uint64_t ReadInteger();
   // Reads the next token, whose bytes DecodeToken() defines.
   std::string ReadDecoded();
+  std::string PeekDecoded(size_t distance = 0) const;
 
   // If the next token is `?` or an extracted literal, reads it and returns its node, else null.
   ExpressionPointer AcceptParameter();
 
   // The text from the start of `first` to the end of the last token that was read.
   std::string_view GetTextFrom(const Token& first) const;
+  // The same from `start`, which can precede a semicolon, without the delimiters of versioned
+  // comments. Takes time linear in the size of the statement.
+  std::string CopyTextFrom(const char* start) const;
 
   void Fail(Status status);
   void FailSyntax();
@@ -88,11 +96,17 @@ class TokenStream {
 
   const Status& status() const { return status_; }
   Dialect dialect() const { return options_.dialect; }
+  const ParseOptions& options() const { return options_; }
+  // Null outside a stored program.
+  ProgramScope* scope() const { return scope_; }
+  void set_scope(ProgramScope* scope) { scope_ = scope; }
   uint32_t parameter_count() const { return parameter_count_; }
   // The text after this statement and its semicolons.
   std::string_view remaining_text() const { return remaining_text_; }
 
  private:
+  // Appends the tokens up to the next semicolon. Fails at one that starts after `max_offset`.
+  void AppendTokens(size_t max_offset);
   // Returns the number of tokens that `phrase` matches at `distance`, or 0.
   size_t MatchPhrase(std::string_view phrase, size_t distance) const;
 
@@ -100,6 +114,8 @@ class TokenStream {
   std::string_view remaining_text_;
   ParseOptions options_;
   std::span<const ExtractedLiteral> extracted_literals_;
+  Lexer lexer_;  // Behind the last of `tokens_`.
+  ProgramScope* scope_ = nullptr;
   std::vector<Token> tokens_;              // The last is kEnd.
   std::vector<uint32_t> closing_indexes_;  // For each opening parenthesis in `tokens_`.
   size_t position_ = 0;

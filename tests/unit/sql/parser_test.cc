@@ -125,7 +125,7 @@ TEST(ParserTest, NamesUnsupportedFeatures) {
            {"CREATE TABLE t (a TEXT, FULLTEXT (a) WITH PARSER ngram)", "WITH PARSER"},
            {"CREATE TABLE t (a INT) ENGINE = BLACKHOLE", "blackhole"},
            {"SELECT 1 INTO OUTFILE 'x'", "OUTFILE"},
-           {"CALL p()", "CALL"},
+           {"XA START 'x'", "XA"},
        }) {
     const Status status = ParseStatement(text).status();
     EXPECT_TRUE(HasErrorCode(status, errors::kUnsupported)) << text;
