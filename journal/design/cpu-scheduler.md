@@ -46,6 +46,13 @@ of about 3 ms back to back. Three alternating runs of 3 s, with steal below 0.11
 
 The larger reserve was our first guess. It cost dashboards and gained no measurable p99.
 
+One connection that repeats a dashboard of 25 ms, on four leaves and 8 cores that also run the clients; one run of 5 s each:
+
+| Variant | At 12,000/s: read and write p99, ms | Scan cores | Beside a closed loop: p99, ms | Scan cores (the least share is 0.8) |
+|---|---|---|---|---|
+| Release 0.4.1 | 15.1, 23.4 | 3.2 | 14.3, 23.9 | 1.8 |
+| As built | 8.7, 13.2 | 3.8 | 11.7, 17.0 | 1.9 |
+
 ## Limits
 
 - The first 2 ms of a scan are outside the budget, and a query no longer pays for them afterwards. They still lower the idle time, and so the budget of the others.

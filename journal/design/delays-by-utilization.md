@@ -52,5 +52,7 @@ Checkouts of one item under `FOR UPDATE`, with 1 ms in the client before each st
 | Release 0.4.1 | 34-45 |
 | By utilization, without the suspension (one run; the aggregators are 61% busy) | 163 |
 | **As built** (one run) | 181 |
+| The whole delay forced on, without the suspension | 45, 45, 45 |
+| The whole delay forced on, with it | 159, 173, 178 |
 
 In about 100 samples of the marketplace at up to 76,000 statements/s, no thread was suspended.
