@@ -1,6 +1,5 @@
 #include "io/tls_stream.h"
 
-#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/sha.h>
@@ -14,7 +13,6 @@
 #include "base/errors.h"
 #include "io/buffered_stream.h"
 #include "io/handshake_queue.h"
-#include "io/tls_records.h"
 
 namespace twinleaf::io {
 
@@ -142,7 +140,6 @@ class TlsStream final : public BufferedStream, private StreamHandler {
         credentials_(std::move(credentials)),
         ssl_(SSL_new(credentials_->context.get())),
         key_usage_limit_(key_usage_limit) {
-    SSL_set_app_data(ssl_.get(), this);
     BIO* transport = BIO_new(GetTransportMethod());
     BIO_set_data(transport, this);
     BIO_set_init(transport, 1);
@@ -180,18 +177,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   std::string GetPeerAddress() const override { return stream_->GetPeerAddress(); }
 
-  const TlsParameters& parameters() const { return parameters_; }
-
-  // OpenSSL reveals a connection's secrets only as lines of a key log: "LABEL RANDOM SECRET".
-  static void SaveTrafficSecret(const SSL* ssl, const char* line) {
-    auto* stream = static_cast<TlsStream*>(SSL_get_app_data(ssl));
-    const std::string_view text = line;
-    const bool is_of_server = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-    if (!is_of_server && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-    (is_of_server == (SSL_is_server(ssl) != 0) ? stream->sending_secret_
-                                               : stream->receiving_secret_) =
-        absl::HexStringToBytes(line + text.rfind(' ') + 1);
-  }
+  const SSL* ssl() const { return ssl_.get(); }
 
  private:
   // `stream_` resumes only once the handler has had the decrypted input, which bounds that input.
@@ -250,50 +236,26 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   // May destroy the stream.
   void DecryptInput(std::string_view input) {
+    ERR_clear_error();
+    encrypted_input_ = input;
     std::string plain_input;
     SparePlaintextBuffers::Borrow(plain_input);
-    encrypted_input_ = input;
-    Status status = is_established_ ? OkStatus() : ContinueHandshake();
-    if (is_established_) {
-      status = records_ ? records_->Decrypt(encrypted_input_, &plain_input)
-                        : ReadWithLibrary(&plain_input);
-    }
-    encrypted_input_ = {};
-    if (DeliverInput(plain_input) && !status.ok()) DeliverClose(status);
-    SparePlaintextBuffers::Return(plain_input);
-  }
-
-  // Without read-ahead, OpenSSL takes no input beyond the last message of the handshake.
-  Status ContinueHandshake() {
-    ERR_clear_error();
-    if (const int result = SSL_do_handshake(ssl_.get()); result != 1) return GetReadStatus(result);
-    is_established_ = true;
-    handshake_queue_ = nullptr;
-    parameters_ = {SSL_get_version(ssl_.get()), SSL_get_cipher_name(ssl_.get())};
-    records_ = TlsRecordLayer::Create(*ssl_, sending_secret_, receiving_secret_, key_usage_limit_);
-    for (std::string* secret : {&sending_secret_, &receiving_secret_}) {
-      OPENSSL_cleanse(secret->data(), secret->size());
-    }
-    records_ ? ssl_.reset() : SSL_set_read_ahead(ssl_.get(), 1);
-    EncryptOutput();
-    return OkStatus();
-  }
-
-  Status ReadWithLibrary(std::string* plain_input) {
-    ERR_clear_error();
     std::array<char, 16384> record;
+    Status status;
     while (!encrypted_input_.empty() || SSL_has_pending(ssl_.get())) {
       const int size = SSL_read(ssl_.get(), record.data(), record.size());
-      if (size <= 0) return GetReadStatus(size);
-      plain_input->append(record.data(), size);
+      if (size <= 0) {
+        if (SSL_get_error(ssl_.get(), size) != SSL_ERROR_WANT_READ)
+          status = MakeTlsError("TLS connection failed");
+        break;
+      }
+      plain_input.append(record.data(), size);
     }
-    return OkStatus();
-  }
-
-  Status GetReadStatus(int result) const {
-    return SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ
-               ? OkStatus()
-               : MakeTlsError("TLS connection failed");
+    encrypted_input_ = {};
+    if (handshake_queue_ != nullptr && SSL_is_init_finished(ssl_.get())) handshake_queue_ = nullptr;
+    EncryptOutput();
+    if (DeliverInput(plain_input) && !status.ok()) DeliverClose(status);
+    SparePlaintextBuffers::Return(plain_input);
   }
 
   void HandleOutputDrained() override { DeliverOutputDrained(); }
@@ -306,12 +268,7 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   // Moves the plain output, once the handshake allows it, to `stream_`.
   void EncryptOutput() {
-    if (plain_output_.empty() || !is_established_) return;
-    records_ ? records_->Encrypt(plain_output_, &stream_->GetOutputBuffer()) : WriteWithLibrary();
-    SparePlaintextBuffers::Return(plain_output_);
-  }
-
-  void WriteWithLibrary() {
+    if (plain_output_.empty() || !SSL_is_init_finished(ssl_.get())) return;
     if (key_usage_ >= key_usage_limit_ && SSL_version(ssl_.get()) == TLS1_3_VERSION &&
         SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
       key_usage_ = 0;
@@ -319,14 +276,14 @@ class TlsStream final : public BufferedStream, private StreamHandler {
     size_t written_size = 0;
     SSL_write_ex(ssl_.get(), plain_output_.data(), plain_output_.size(), &written_size);
     key_usage_ += written_size;
+    SparePlaintextBuffers::Return(plain_output_);
   }
 
   EventLoop* loop_;
   HandshakeQueue* handshake_queue_;  // Null after the handshake.
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<TlsCredentials> credentials_;
-  std::unique_ptr<SSL, Deleter<SSL_free>> ssl_;  // Null once `records_` has taken over.
-  std::unique_ptr<TlsRecordLayer> records_;
+  std::unique_ptr<SSL, Deleter<SSL_free>> ssl_;
   const uint64_t key_usage_limit_;
   uint64_t key_usage_ = 0;            // The bytes that the current sending key has encrypted.
   std::string_view encrypted_input_;  // Only during DecryptInput().
@@ -334,11 +291,6 @@ class TlsStream final : public BufferedStream, private StreamHandler {
   std::string plain_output_;
   bool is_flush_scheduled_ = false;
   bool is_transport_paused_ = false;
-  bool is_established_ = false;
-  TlsParameters parameters_;
-  // These two are valid only during the handshake.
-  std::string sending_secret_;
-  std::string receiving_secret_;
 };
 
 }  // namespace
@@ -347,7 +299,7 @@ TlsContext::TlsContext() : credentials_(std::make_shared<TlsCredentials>()) {
   SSL_CTX* context = credentials_->context.get();
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_keylog_callback(context, TlsStream::SaveTrafficSecret);
+  SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
@@ -416,7 +368,8 @@ std::unique_ptr<Stream> TlsContext::WrapStream(std::unique_ptr<Stream> stream, R
 
 TlsParameters GetTlsParameters(const Stream& stream) {
   const auto* tls_stream = dynamic_cast<const TlsStream*>(&stream);
-  return tls_stream == nullptr ? TlsParameters() : tls_stream->parameters();
+  if (tls_stream == nullptr || !SSL_is_init_finished(tls_stream->ssl())) return {};
+  return {SSL_get_version(tls_stream->ssl()), SSL_get_cipher_name(tls_stream->ssl())};
 }
 
 }  // namespace twinleaf::io

@@ -7,12 +7,28 @@
 #include <utility>
 #include <vector>
 
+#include "io/buffered_stream.h"
 #include "io/handshake_queue.h"
 #include "tests/support/simulated_io/simulator.h"
-#include "tests/unit/io/manual_stream.h"
 
 namespace twinleaf::io {
 namespace {
+
+// A stream whose output the test moves to its peer.
+class ManualStream final : public BufferedStream {
+ public:
+  explicit ManualStream(EventLoop* loop) : BufferedStream(loop, {}) {}
+
+  std::string& GetOutputBuffer() override { return output_; }
+  size_t GetPendingOutputSize() const override { return output_.size(); }
+  std::string GetPeerAddress() const override { return "peer:1"; }
+
+  using BufferedStream::is_accepting_input;
+  void TransferOutput(ManualStream& peer) { peer.DeliverInput(std::exchange(output_, {})); }
+
+ private:
+  std::string output_;
+};
 
 struct InputRecorder final : StreamHandler {
   size_t HandleInput(std::string_view input) override {
