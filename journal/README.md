@@ -444,6 +444,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [NOW() changed within a load](bugs/fixed/operations/load-statement-time.md)
 - [A subquery of LOAD DATA had another value in each batch](bugs/fixed/operations/load-subquery-changes.md)
 - [A cluster with a lost pair was said to survive the loss of any zone](bugs/fixed/operations/lost-pair-survives-any-zone.md)
+- [The statistics ignored new shapes, and the leaves' figures blamed the wrong leaf](bugs/fixed/operations/monitoring-hides-causes.md)
 - [A table name forged a log line](bugs/fixed/operations/name-forged-log-line.md)
 - [The package had the previous version and lacked the alert rules](bugs/fixed/operations/package-contents.md)
 - [PROMOTE STANDBY dropped all writes since the source's FINALIZE UPGRADE](bugs/fixed/operations/promotion-drops-writes-of-later-version.md)

@@ -84,6 +84,7 @@ StatusOr<std::vector<PeerReply>> CollectShapes(Session& session) {
 }
 
 StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
+  constexpr size_t kAccountColumn = 10;
   TL_ASSIGN_OR_RETURN(const auto summaries, SummarizeShapes(session, /*separates_accounts=*/true));
   const MonotonicTime now = session.thread().GetTime();
   std::vector<Row> rows;
@@ -111,6 +112,8 @@ StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
                Value::String(kPhaseNames[static_cast<size_t>(totals.times.FindLongestPhase())])};
     for (const Duration duration : totals.times.durations)
       row.push_back(MakeMicroseconds(duration));
+    // Aggregators of release 0.4.1 report neither an account nor anything after it.
+    if (totals.durations.counts().empty()) row.resize(kAccountColumn);
     rows.push_back(std::move(row));
   }
   return rows;

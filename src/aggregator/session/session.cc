@@ -14,6 +14,7 @@
 #include "binlog/schema_statements.h"
 #include "ddl/names.h"
 #include "introspection/information_schema.h"
+#include "io/phase_timer.h"
 #include "mysql/constants.h"
 #include "mysql/response.h"
 
@@ -504,6 +505,7 @@ Status Session::WaitForLoad(int retry_count, const Status& reason) {
     return MakeError(has_snapshot ? errors::kRetryable : errors::kLockWaitTimeout,
                      "{}; try restarting transaction", GetMessage(reason));
   }
+  const io::PhaseScope phase(Phase::kClusterWait);
   TL_RETURN_IF_ERROR(Sleep(kLoadRetryDelay));
   PinMetadata();
   return OkStatus();
@@ -539,6 +541,7 @@ bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
                        "the new version; try restarting transaction");
     return false;
   }
+  const io::PhaseScope phase(Phase::kClusterWait);
   *error = SynchronizeMetadata() ? OkStatus() : Sleep(kStaleSchemaRetryDelay);
   PinMetadata();
   return error->ok();

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "ddl/jobs/expiration_holds.h"
 #include "ddl/jobs/job.h"
+#include "io/phase_timer.h"
 #include "locking/cluster_lock.h"
 #include "types/conversion.h"
 
@@ -313,6 +314,7 @@ Status TableLocks::Wait(MonotonicTime wake_time, MonotonicTime deadline) {
     return MakeError(errors::kLockWaitTimeout,
                      "Lock wait timeout exceeded; try restarting transaction");
   }
+  const io::PhaseScope phase(Phase::kLockWait);
   is_waiting_ = true;
   Status status = session_->WaitForEvent(event_, std::min(wake_time, deadline) - now);
   is_waiting_ = false;

@@ -5,6 +5,7 @@
 
 #include "aggregator/session/session.h"
 #include "base/errors.h"
+#include "io/phase_timer.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -68,6 +69,7 @@ StatusOr<bool> UserLocks::Acquire(const std::string& name, Duration timeout) {
       // Claims that are not granted can all be withdrawn, so they do not end the attempt.
       if ((*conflict)->is_granted()) return false;
     }
+    const io::PhaseScope phase(Phase::kLockWait);
     TL_RETURN_IF_ERROR(session_->Sleep(Duration((*thread.environment().random)() % delay.count())));
   }
 }

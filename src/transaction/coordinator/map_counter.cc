@@ -8,6 +8,7 @@
 #include "base/cluster_version.h"
 #include "base/errors.h"
 #include "io/await_callback.h"
+#include "io/phase_timer.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -63,10 +64,12 @@ StatusOr<uint64_t> MapCounter::GetLocalValue() const {
 }
 
 Status MapCounter::SynchronizeMap() {
+  const io::PhaseScope phase(Phase::kClusterWait);
   return io::AwaitCallback<Status>([&](auto callback) { control_->SynchronizeMap(callback); });
 }
 
 uint64_t MapCounter::PollVoters() {
+  const io::PhaseScope phase(Phase::kClusterWait);
   return io::AwaitCallback<uint64_t>([&](auto callback) { control_->FetchMapFromPeers(callback); });
 }
 
@@ -75,6 +78,7 @@ Status MapCounter::WaitBeforeRetry() const {
     return MakeError(errors::kRetryable,
                      "a partition is unavailable, and no master can stand in for it; try again");
   }
+  const io::PhaseScope phase(Phase::kClusterWait);
   io::SleepFiber(kRetryDelay);
   return OkStatus();
 }

@@ -262,6 +262,32 @@ def test_request_is_counted_with_its_duration(cluster, connection, database):
     assert count_requests_in_next_sample() - waiting_count >= waiter_count
 
 
+def test_refused_requests_do_not_count_as_served(start_cluster):
+    cluster = start_cluster(aggregators=3, leaves=2, partitions=2)
+    cluster.wait_for_voters()
+    with cluster.connect(2) as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.items (id INT PRIMARY KEY)")
+        # Without a master, leaf-1 cannot drop its replica, and refuses all writes.
+        for name in ("aggregator-0", "aggregator-1", "leaf-0"):
+            cluster.kill_node(name)
+
+        def fetch_report():
+            return json.loads(fetch_text(get_url(cluster, "aggregator-2", "/status.json")))
+
+        def count_requests_in_next_sample():
+            sample_seconds = fetch_report()["sample_seconds"]
+            wait_until(lambda: fetch_report()["sample_seconds"] != sample_seconds, "a new sample")
+            return sum(leaf["request_count"] for leaf in fetch_report()["pairs"][0])
+
+        wait_until(lambda: fetch_report()["unavailable_partition_count"] == 2, "the outage")
+        first_count = count_requests_in_next_sample()
+        for item_id in range(100):
+            with pytest.raises(pymysql.MySQLError, match="1213"):
+                query(connection, f"INSERT INTO shop.items VALUES ({item_id})")
+        assert count_requests_in_next_sample() - first_count < 10
+
+
 def test_aggregator_that_has_not_joined_reports_no_cluster_metrics():
     http_address = f"{HOST}:{FIRST_PORT + 102}"
     options = [f"--listen={HOST}:{FIRST_PORT + 100}", f"--mysql-listen={HOST}:{FIRST_PORT + 101}"]

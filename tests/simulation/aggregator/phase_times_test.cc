@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <tuple>
 
 #include "base/cluster_version.h"
 #include "tests/simulation/aggregator/cluster_fixture.h"
@@ -113,6 +114,21 @@ TEST_F(PhaseTimesTest, LockWaitNamesItsPartitionAmongSeveral) {
     ExpectDelayIn("lock_wait");
     ExpectSlowestTargetIsPrimary();
     Execute("ROLLBACK");
+  }
+}
+
+TEST_F(PhaseTimesTest, TableLocksAndUserLocksAreLockWaits) {
+  StartShop();
+  for (const auto& [lock, unlock, text] :
+       {std::tuple("LOCK TABLES items WRITE", "UNLOCK TABLES", kRead),
+        {"DO GET_LOCK('name', 0)", "DO RELEASE_LOCK('name')", "SELECT GET_LOCK('name', 10)"}}) {
+    const auto holder = Connect(0);
+    ASSERT_EQ(holder->Query(lock), "OK");
+    client_->SendQuery(text);
+    cluster_->RunFor(kDelay);
+    ASSERT_EQ(holder->Query(unlock), "OK");
+    FinishStatement();
+    EXPECT_EQ(fields_["longest_phase"], "lock_wait") << text;
   }
 }
 
