@@ -65,14 +65,33 @@ Status StoreSchemaChange(const Resources& resources, uint32_t stream_count, Sche
   }
 }
 
+bool IsBeingNumbered(const catalog::Table& table) {
+  return table.change_settings &&
+         std::ranges::any_of(table.columns, [](const catalog::Column& column) {
+           return IsInternalName(column.name) && column.sequence_id != 0;
+         });
+}
+
 // Returns whether a reader of the binary log will get rows of `table` only when a job publishes
 // them.
 bool HasUnpublishedRows(const catalog::Table& table) {
-  return IsInternalName(table.database) || IsInternalName(table.name) ||
-         (table.change_settings &&
-          std::ranges::any_of(table.columns, [](const catalog::Column& column) {
-            return IsInternalName(column.name) && column.sequence_id != 0;
-          }));
+  return IsInternalName(table.database) || IsInternalName(table.name) || IsBeingNumbered(table);
+}
+
+// Returns whether a reader will read the logs again from the start of `job`, which has allocated
+// the id of its load or sequence then.
+StatusOr<bool> WillPublishRows(const Job& job) {
+  if (HasEnded(job)) return false;
+  if (job.operation() == "LOAD DATA") return true;
+  for (const Step& step : job.steps()) {
+    for (const TableChange& change : step.tables()) {
+      if (change.table_id() != job.table_id() || change.definition().empty()) continue;
+      TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
+                          catalog::DecodeTable(change.definition()));
+      if (IsBeingNumbered(*table)) return true;
+    }
+  }
+  return false;
 }
 
 // Each step of a job also stores the job.
@@ -93,13 +112,11 @@ Status UpdateRereadPeriods(const topology::CatalogState& next, const catalog::Ca
                            uint64_t timestamp, topology::BinaryLogState& log) {
   constexpr int kMaxPeriodCount = 32;
   TL_ASSIGN_OR_RETURN(const JobMap jobs, DecodeJobs(next));
-  const auto is_running_load = [](const auto& entry) {
-    return !HasEnded(entry.second) && entry.second.operation() == "LOAD DATA";
-  };
-  const bool is_needed = std::ranges::any_of(jobs, is_running_load) ||
-                         std::ranges::any_of(next_catalog.tables(), [](const auto& entry) {
-                           return HasUnpublishedRows(*entry.second);
-                         });
+  bool is_needed = std::ranges::any_of(
+      next_catalog.tables(), [](const auto& entry) { return HasUnpublishedRows(*entry.second); });
+  for (auto job = jobs.begin(); job != jobs.end() && !is_needed; ++job) {
+    TL_ASSIGN_OR_RETURN(is_needed, WillPublishRows(job->second));
+  }
   if (is_needed == HasOpenRereadPeriod(log)) return OkStatus();
   auto& periods = *log.mutable_reread_periods();
   if (!is_needed) {

@@ -51,6 +51,25 @@ TEST_F(BinaryLogGapTest, LeavesRetainTheRecordsOfAStoppedIndexer) {
   EXPECT_THAT(Query("SHOW BINARY LOG STATUS"), HasSubstr(":1-9"));
 }
 
+// A reader gets the numbered rows by reading the logs again from the job's first step.
+TEST_F(BinaryLogGapTest, NumberingThatWaitsInItsFirstStepKeepsTheLog) {
+  StartLog();
+  Execute("CREATE TABLE receipts (code INT PRIMARY KEY)");
+  const std::unique_ptr<TestClient> blocker = Connect(0);
+  ASSERT_EQ(blocker->Query("BEGIN"), "OK");
+  ASSERT_EQ(blocker->Query("INSERT INTO receipts VALUES (7)"), "OK 1");
+  const std::unique_ptr<TestClient> changer = Connect(0);
+  changer->SendQuery("ALTER TABLE receipts ADD id INT AUTO_INCREMENT UNIQUE");
+  InsertRows(8);
+  cluster_->RunFor(90s);
+  Execute("UPDATE t SET body = REPEAT('b', 500000)");
+  cluster_->RunFor(90s);
+  ASSERT_EQ(blocker->Query("COMMIT"), "OK");
+  ASSERT_THAT(changer->ReadAnswer(), testing::StartsWith("OK"));
+  cluster_->RunFor(5s);
+  EXPECT_THAT(Query("SHOW BINARY LOG STATUS"), HasSubstr(":1-"));
+}
+
 // A reader gets the rows of a restore by reading the logs again from its start.
 TEST_F(BinaryLogGapTest, RestoreAndOutageKeepTheLog) {
   StartLog();
