@@ -1,5 +1,7 @@
 # AUTO_INCREMENT without a master or a single pair
 
+This is the mode `UNORDERED`. [Ordered values](ordered-ids.md) use the same allocators.
+
 ## Problem
 Values must be unique, fit `TINYINT`, be dense for one loader (sysbench assumes 1 to N), stay above
 explicit values, and keep coming when the master or any pair is lost.

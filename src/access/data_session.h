@@ -18,6 +18,7 @@
 #include "base/key_range.h"
 #include "base/phase_times.h"
 #include "base/status.h"
+#include "base/task.h"
 #include "base/time.h"
 
 // The aggregator side of the boundary between SQL and the transactional key-value layer.
@@ -250,6 +251,14 @@ class DataClient {
   virtual ~DataClient() = default;
 
   virtual uint32_t GetPartitionCount() const = 0;
+
+  virtual const io::Environment& GetEnvironment() const = 0;
+  // Runs `task` at once on a fiber that can outlast its caller, and that ends with this object.
+  virtual void StartBackgroundFiber(Task task) = 0;
+
+  // Logs a warning, and adds it to SHOW CLUSTER EVENTS if a master gets it. Does not wait. For rare
+  // use, because it is a new version of the map. Needs cluster_version::kPeakLoad.
+  virtual void ReportEvent(std::string_view kind, std::string_view detail) = 0;
 
   // Returns a timestamp above this thread's commits so far, and below those that start later.
   virtual uint64_t ReadClock() { return 0; }

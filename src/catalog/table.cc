@@ -32,6 +32,7 @@ void EncodeColumn(const Column& column, stored::Column& output) {
   WriteDataType(column.type, type_writer);
   output.set_is_hidden(column.is_hidden);
   output.set_sequence_id(column.sequence_id);
+  output.set_sequence_mode(static_cast<uint32_t>(column.sequence_mode));
   if (column.default_expression) output.set_default_expression(*column.default_expression);
   if (column.on_update_expression) output.set_on_update_expression(*column.on_update_expression);
   if (column.generation_expression) output.set_generation_expression(*column.generation_expression);
@@ -50,6 +51,7 @@ StatusOr<Column> DecodeColumn(const stored::Column& input) {
                 .type = ReadDataType(type_reader),
                 .is_hidden = input.is_hidden(),
                 .sequence_id = input.sequence_id(),
+                .sequence_mode = static_cast<SequenceMode>(input.sequence_mode()),
                 .generation_mode = static_cast<GenerationMode>(input.generation_mode()),
                 .initial_value = input.initial_value(),
                 .comment = input.comment(),
@@ -158,7 +160,8 @@ ForeignKey DecodeForeignKey(const stored::ForeignKey& input) {
 bool HasValidPositions(const Table& table) {
   const auto is_position = [&](uint32_t position) { return position < table.columns.size(); };
   const auto is_valid_column = [](const Column& column) {
-    return column.id <= kMaxColumnId && (!column.IsGenerated() || column.HasExpressionDefault());
+    return column.id <= kMaxColumnId && column.sequence_mode <= SequenceMode::kChanging &&
+           (!column.IsGenerated() || column.HasExpressionDefault());
   };
   const auto is_valid_index = [&](const Index& index) {
     if (index.shadow.has_value() &&

@@ -62,6 +62,14 @@ enum class GenerationMode : uint8_t {
 // are valid.
 enum class GeneratedKind : uint8_t { kNone, kVirtual, kStored };
 
+// How the values of an AUTO_INCREMENT column are allocated. All but the first need cluster
+// version 7.
+enum class SequenceMode : uint8_t {
+  kUnordered,  // From blocks that each aggregator caches. Also that of a hidden key.
+  kOrdered,    // A value is above all that were acknowledged before its statement began.
+  kChanging,   // During a change of the mode. It can be used beside either of the others.
+};
+
 struct Column {
   bool HasExpressionDefault() const {
     return default_expression && default_expression->starts_with('(');
@@ -78,6 +86,8 @@ struct Column {
   bool is_hidden = false;
   // Nonzero for an AUTO_INCREMENT column and for a hidden key: the sequence of generated values.
   StorageId sequence_id = 0;
+  // Versions that are in use together must not disagree on it, except by kChanging.
+  SequenceMode sequence_mode = SequenceMode::kUnordered;
   // A literal of the column's type, a call of now() for CURRENT_TIMESTAMP, or any expression in
   // parentheses.
   std::optional<std::string> default_expression;

@@ -283,7 +283,7 @@ std::string FormatColumn(const Table& table, const Column& column, TimeZone time
 }
 
 std::string FormatCreateTable(const Table& table, TimeZone time_zone, Syntax syntax,
-                              const HiddenConstraints& hidden) {
+                              const HiddenConstraints& hidden, bool names_unordered_ids) {
   std::vector<std::string> lines;
   for (const Column& column : table.columns) {
     if (!column.is_hidden) lines.push_back(FormatColumn(table, column, time_zone, syntax));
@@ -315,6 +315,11 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone, Syntax syn
     if (!column.ttl_time_zones.empty())
       option += fmt::format(" AT TIME ZONE '{}'", fmt::join(column.ttl_time_zones, "' AND '"));
     text += " " + HideFromMysql(option);
+  }
+  if (const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
+      position && names_unordered_ids && !table.is_temporary &&
+      table.columns[*position].sequence_mode == catalog::SequenceMode::kUnordered) {
+    text += " " + HideFromMysql("AUTO_INCREMENT_MODE=UNORDERED");
   }
   if (table.IsUnsharded()) {
     text += " " + HideFromMysql("UNSHARDED");

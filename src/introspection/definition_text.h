@@ -65,9 +65,12 @@ std::vector<TableElement> ListTableElements(const catalog::Table& table,
 std::string FormatCreateDatabase(const catalog::Database& database, bool if_not_exists);
 std::string FormatColumn(const catalog::Table& table, const catalog::Column& column,
                          TimeZone time_zone, Syntax syntax = Syntax::kPortable);
+// `names_unordered_ids` prints AUTO_INCREMENT_MODE=UNORDERED, for clusters whose default is
+// ORDERED.
 std::string FormatCreateTable(const catalog::Table& table, TimeZone time_zone,
                               Syntax syntax = Syntax::kPortable,
-                              const HiddenConstraints& hidden = {});
+                              const HiddenConstraints& hidden = {},
+                              bool names_unordered_ids = false);
 std::string FormatCreateView(const catalog::View& view);
 
 // Returns the expression of a generated `column`, and an empty string for any other.

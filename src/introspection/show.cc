@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "ddl/definitions/change_builder.h"
 #include "ddl/definitions/routines.h"
@@ -191,12 +192,10 @@ StatusOr<std::string> OmitOwnDatabase(const catalog::View& view) {
   return names_other_database || has_common_table ? view.query.text() : text;
 }
 
-StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
-                                             const catalog::Catalog& catalog,
-                                             const catalog::Database& database,
-                                             const std::string& name,
-                                             std::string_view current_database,
-                                             SessionSource& session) {
+StatusOr<sql::QueryPointer> BuildCreateQuery(
+    const sql::ShowStatement& show, const catalog::Catalog& catalog,
+    const catalog::Database& database, const std::string& name, std::string_view current_database,
+    SessionSource& session, ClusterVersion active_version) {
   const auto apply_dialect = [&session](const std::string& text) {
     return session.GetDialect().ansi_quotes ? sql::ConvertToAnsiQuotes(text) : text;
   };
@@ -243,8 +242,9 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
       session.HasBinaryResults() ? FindConstraintsToHide(table, catalog) : HiddenConstraints();
   return BuildConstantQuery(
       {{"Table", name},
-       {"Create Table", apply_dialect(FormatCreateTable(table, session.GetTimeZone(),
-                                                        Syntax::kPortable, hidden))}});
+       {"Create Table",
+        apply_dialect(FormatCreateTable(table, session.GetTimeZone(), Syntax::kPortable, hidden,
+                                        active_version >= cluster_version::kPeakLoad))}});
 }
 
 StatusOr<sql::QueryPointer> BuildCreateRoutineQuery(bool is_function, const sql::TableName& name,
@@ -301,8 +301,8 @@ StatusOr<sql::QueryPointer> BuildShowQuery(const sql::ShowStatement& show,
                      object.name);
   }
   if (show.kind >= Kind::kCreateDatabase && show.kind <= Kind::kCreateView) {
-    return BuildCreateQuery(show, source.catalog(), *found, object.name, database,
-                            source.session());
+    return BuildCreateQuery(show, source.catalog(), *found, object.name, database, source.session(),
+                            source.GetMap()->state().cluster_version());
   }
   source.RestrictTo(object);
   return BuildFilteredQuery(show, GetProjection(show, object.database));

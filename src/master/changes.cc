@@ -357,6 +357,10 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
         return MakeError(errors::kVersionConflict, "another master has taken over the repair");
       }
       return RecordRepairProgress(editor, change.repair());
+    case topology::MapChange::kEvent:
+      if (const auto* node = editor.FindNode(requester.node_id))
+        editor.AddEvent(change.event().kind(), node->name(), change.event().detail());
+      return OkStatus();
     case topology::MapChange::kFinalizeUpgrade:
       return FinalizeUpgrade(editor);
     case topology::MapChange::CHANGE_NOT_SET:

@@ -89,6 +89,7 @@ struct TtlOption {
 struct TableOptions {
   CharacterSetOptions text;
   std::optional<uint64_t> auto_increment;
+  std::optional<bool> has_ordered_ids;  // AUTO_INCREMENT_MODE
   std::optional<std::string> comment;
   std::optional<TtlOption> ttl;
   bool is_unsharded = false;

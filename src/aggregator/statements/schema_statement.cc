@@ -103,8 +103,8 @@ class SchemaAuthorizer {
     const sql::TableOptions& options = command.options;
     return command.added.foreign_keys.empty() && command.added.checks.empty() &&
            command.shard_key.empty() && !options.is_unsharded && !options.ttl &&
-           !options.auto_increment && !options.comment && options.text.character_set.empty() &&
-           options.text.collation.empty() &&
+           !options.auto_increment && !options.has_ordered_ids.has_value() && !options.comment &&
+           options.text.character_set.empty() && options.text.collation.empty() &&
            std::ranges::count(command.added.indexes, sql::IndexDefinition::Kind::kPrimary,
                               &sql::IndexDefinition::kind) == 0 &&
            std::ranges::all_of(command.actions, [](const sql::AlterAction& action) {

@@ -69,11 +69,7 @@ class RunStorer {
       const auto floor =
           static_cast<uint64_t>(std::min<Int128>(entry.second, execution::kMaxSequenceValue)) + 1;
       TL_RETURN_IF_ERROR(RunWithRetries([&]() -> Status {
-        execution::SequenceAllocators allocators(client_, {*table_, entry.first});
-        TL_ASSIGN_OR_RETURN(const auto summary, allocators.RaiseAll(floor));
-        return summary.lease_count
-                   ? OkStatus()
-                   : MakeError(errors::kRetryable, "An AUTO_INCREMENT allocator is unavailable");
+        return execution::SequenceAllocators(client_, {*table_, entry.first}).RaiseAllOrFail(floor);
       }));
     }
     return OkStatus();

@@ -16,6 +16,7 @@
 #include "ddl/definitions/materialized_views.h"
 #include "ddl/definitions/mysql_table_copy.h"
 #include "ddl/definitions/publication.h"
+#include "ddl/definitions/sequence_mode.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/transition.h"
@@ -185,6 +186,7 @@ class Alteration {
     if (!HasGeneratedColumn(old_))
       MarkGeneratedValuesCurrent(builder_.session().active_version, table_);
     if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
+    TL_RETURN_IF_ERROR(SetSequenceMode(statement_.options, &old_, table_, builder_));
     if (moves_rows_) ReplaceIndexes();
     NormalizeIndexes(table_);
     KeepUniqueKeyOrder();
@@ -196,6 +198,7 @@ class Alteration {
       PlanReplacement(
           transition_,
           MakeUnsupportedError("dropping a primary key column of a table that has rows"), builder_);
+      PlanSequenceModeChange(statement_.options, table_, builder_.job());
       return OkStatus();
     }
     for (Index& index : table_.indexes) {
@@ -209,7 +212,9 @@ class Alteration {
     TL_RETURN_IF_ERROR(PlanTransition(transition_, builder_));
     // A job that reads no rows is instant, whatever MySQL would need.
     const auto has_tasks = [](const Step& step) { return !step.tasks().empty(); };
-    return std::ranges::any_of(builder_.job().steps(), has_tasks) ? instant_refusal : OkStatus();
+    if (std::ranges::any_of(builder_.job().steps(), has_tasks)) TL_RETURN_IF_ERROR(instant_refusal);
+    PlanSequenceModeChange(statement_.options, table_, builder_.job());
+    return OkStatus();
   }
 
  private:

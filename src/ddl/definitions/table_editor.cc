@@ -387,6 +387,8 @@ void ReplaceStorage(Table& table, ChangeBuilder& builder) {
   }
   for (Column& column : table.columns) {
     if (column.sequence_id != 0) column.sequence_id = builder.AllocateId();
+    if (column.sequence_mode == catalog::SequenceMode::kChanging)
+      column.sequence_mode = catalog::SequenceMode::kOrdered;
   }
   for (catalog::MaterializedView& view : table.materialized_views) {
     view.id = builder.AllocateId();

@@ -14,6 +14,7 @@
 #include "ddl/definitions/lookup_indexes.h"
 #include "ddl/definitions/materialized_views.h"
 #include "ddl/definitions/publication.h"
+#include "ddl/definitions/sequence_mode.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/ttl_definition.h"
@@ -56,6 +57,7 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
   }
   TL_RETURN_IF_ERROR(SetShardKey(statement.shard_key, statement.options, table));
   TL_RETURN_IF_ERROR(SetTtl(statement.options, nullptr, table, builder));
+  TL_RETURN_IF_ERROR(SetSequenceMode(statement.options, nullptr, table, builder));
   TL_RETURN_IF_ERROR(AddConstraints(statement.elements, table, builder));
   for (size_t i = 0; i < columns.size(); ++i) {
     if (columns[i].is_nullable == true && !columns[i].is_auto_increment &&

@@ -226,6 +226,16 @@ class TransitionPlanner {
   }
 
  private:
+  // These two require that the new definition has an AUTO_INCREMENT column.
+  const Column& GetNewIdColumn() const { return new_.columns[*new_.FindAutoIncrementColumn()]; }
+
+  RowTask& AddTaskOfNewSequence(RowTask::Kind kind, const std::string& name, Step& step) const {
+    RowTask& task = AddTask(kind, name, step);
+    task.set_storage_id(GetNewIdColumn().sequence_id);
+    task.set_sequence_mode(static_cast<uint32_t>(GetNewIdColumn().sequence_mode));
+    return task;
+  }
+
   void MarkReplacedDefaults(Table& merged) const {
     const auto add_check = [&](std::string condition) {
       merged.checks.push_back({std::string(execution::kReplacedDefaultCheckName),
@@ -280,6 +290,7 @@ class TransitionPlanner {
     }
     if (const std::optional<RowNumbering>& numbering = transition_.numbering) {
       GetColumn(merged, numbering->column_id).sequence_id = numbering->sequence_id;
+      GetColumn(merged, numbering->column_id).sequence_mode = GetNewIdColumn().sequence_mode;
       merged.auto_increment_start = new_.auto_increment_start;
       LimitExplicitValues(merged);
     }
@@ -288,6 +299,7 @@ class TransitionPlanner {
       Column& hidden = GetColumn(merged, id);
       if (column.IsGenerated()) continue;
       hidden.sequence_id = column.sequence_id;
+      hidden.sequence_mode = column.sequence_mode;
       if (column.sequence_id != 0) {
         if (!column.is_hidden) merged.auto_increment_start = new_.auto_increment_start;
         continue;
@@ -332,8 +344,7 @@ class TransitionPlanner {
     Table limited = old_;
     LimitExplicitValues(limited);
     AddDefinition(limited, step);
-    RowTask& task = AddTask(RowTask::ADVANCE_SEQUENCE, "", step);
-    task.set_storage_id(numbering->sequence_id);
+    RowTask& task = AddTaskOfNewSequence(RowTask::ADVANCE_SEQUENCE, "", step);
     task.add_column_ids(transition_.converted_columns.at(numbering->column_id));
   }
 
@@ -456,9 +467,7 @@ class TransitionPlanner {
         std::ranges::count(old_.columns, column.sequence_id, &Column::sequence_id) != 0) {
       return;
     }
-    RowTask& task = AddTask(RowTask::ADVANCE_SEQUENCE, column.name, step);
-    task.set_storage_id(column.sequence_id);
-    task.add_column_ids(column.id);
+    AddTaskOfNewSequence(RowTask::ADVANCE_SEQUENCE, column.name, step).add_column_ids(column.id);
   }
 
   Status AddValidationStep() {
@@ -641,8 +650,7 @@ class TransitionPlanner {
       AddDefinition(merged, *next_step);
     }
     if (transition_.restarts_sequence) {
-      const Column& column = new_.columns[*new_.FindAutoIncrementColumn()];
-      AddTask(RowTask::RESTART_SEQUENCE, column.name, *step).set_storage_id(column.sequence_id);
+      AddTaskOfNewSequence(RowTask::RESTART_SEQUENCE, GetNewIdColumn().name, *step);
     }
     if (NeedsDeleteOnlyStep(new_, old_)) {
       AddDefinition(merge_old_parts(SchemaState::kDeleteOnly), *job_.add_steps());

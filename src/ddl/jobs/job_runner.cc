@@ -366,8 +366,8 @@ Status JobRunner::PrepareTask(const Job& job, const catalog::Table& table) const
 bool JobRunner::RunsOnLeaves(const Job& job) {
   const RowTask& task = job.steps(0).tasks(0);
   // These only send commands to the leaves.
-  if (task.kind() == RowTask::RESTART_SEQUENCE || task.kind() == RowTask::INGEST_RUNS ||
-      task.kind() == RowTask::MERGE_RUNS) {
+  if (task.kind() == RowTask::RESTART_SEQUENCE || task.kind() == RowTask::EQUALIZE_ALLOCATORS ||
+      task.kind() == RowTask::INGEST_RUNS || task.kind() == RowTask::MERGE_RUNS) {
     return false;
   }
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();

@@ -18,6 +18,7 @@
 #include "ddl/parallel.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/recovery/key_change_record.h"
+#include "execution/sequences/sequence_allocators.h"
 #include "execution/statement.h"
 #include "execution/write/transitional_columns.h"
 #include "expression/evaluation_context.h"
@@ -119,6 +120,10 @@ class Batch {
         if (position_.partition == 0) TL_RETURN_IF_ERROR(RestartSequence(catalog));
         position_.partition = resources_.data_client->GetPartitionCount();
         return OkStatus();
+      case RowTask::EQUALIZE_ALLOCATORS:
+        if (position_.partition == 0) TL_RETURN_IF_ERROR(EqualizeAllocators());
+        position_.partition = resources_.data_client->GetPartitionCount();
+        return OkStatus();
       default:
         return MakeMismatchError();
     }
@@ -171,9 +176,9 @@ class Batch {
           stored = row[kept];
         }
         if (column.sequence_id == 0 || !stored.is_null()) continue;
-        TL_ASSIGN_OR_RETURN(
-            const uint64_t number,
-            resources_.sequences->Generate(*resources_.data_client, {*table_, position}, 1));
+        TL_ASSIGN_OR_RETURN(const uint64_t number,
+                            resources_.sequences->GenerateForStoredRow(*resources_.data_client,
+                                                                       {*table_, position}));
         stored = Value::Uint(number);
         TL_RETURN_IF_ERROR(
             AssignToColumn(sequence_type, column.type, target, evaluation_, &stored));
@@ -247,10 +252,23 @@ class Batch {
     return AdvancePast(*position, ConvertToInteger(maximum));
   }
 
+  Status EqualizeAllocators() {
+    const std::optional<uint32_t> position = table_->FindAutoIncrementColumn();
+    if (!position.has_value()) return MakeMismatchError();
+    execution::SequenceAllocators allocators(*resources_.data_client, {*table_, *position});
+    TL_ASSIGN_OR_RETURN(const auto summary, allocators.RaiseAll(0));
+    // An aggregator keeps an old leased block unless an allocator is above it.
+    const bool has_leases = summary.highest != 0 && execution::NeedsLeases({*table_, *position});
+    return allocators.RaiseAllOrFail(summary.highest + (has_leases ? 1 : 0));
+  }
+
   Status AdvancePast(uint32_t position, Int128 maximum) {
     if (maximum <= 0) return OkStatus();
     catalog::Table table = *table_;  // The published version may not have the sequence yet.
+    table.auto_increment_start = 1;  // Nor its start value.
     table.columns[position].sequence_id = task_.storage_id();
+    table.columns[position].sequence_mode =
+        static_cast<catalog::SequenceMode>(task_.sequence_mode());
     return resources_.sequences->AdvancePast(*resources_.data_client, {table, position},
                                              static_cast<uint64_t>(maximum));
   }

@@ -7,39 +7,16 @@
 #include <memory>
 #include <optional>
 #include <set>
-#include <string>
-#include <string_view>
 
 #include "access/data_session.h"
 #include "base/status.h"
-#include "execution/call_channel.h"
-#include "execution/sequences/sequence_cache.h"
+#include "execution/sequences/allocator_group.h"
 
 namespace twinleaf::execution {
 
-// No sequence goes higher, so that sums of values and counts cannot overflow.
-inline constexpr uint64_t kMaxSequenceValue = UINT64_MAX - (uint64_t{1} << 40);
-
-// Values from `begin` to `end`, exclusive.
-struct ValueRange {
-  bool operator==(const ValueRange&) const = default;
-
-  uint64_t begin = 0;
-  uint64_t end = 0;
-};
-
-// Returns the stripe that contains `value`. Stripes are small near zero, so that skipping one
-// wastes little of a small column type. They are a stored format.
-ValueRange GetStripe(uint64_t value);
-
-// Returns the lowest value that an allocator may still hand out, or nothing if `entry` is not the
-// stored state of one.
-std::optional<uint64_t> DecodeAllocatorValue(std::string_view entry);
-
-// The durable state of one sequence. Up to eight allocators, on different partitions, own its
-// stripes in turn. Each stores the lowest value that it may still hand out. A claim skips the
-// stripes of unavailable allocators, so it depends neither on the master nor on any one pair.
-// A floor that some allocator has missed is a counter of the cluster map. Each step is a
+// Calls the allocators of one sequence in turn, without regard to the order of its values. A claim
+// skips the stripes of unavailable allocators, so it depends neither on the master nor on any one
+// pair. A floor that some allocator has missed is a counter of the cluster map. Each step is a
 // transaction of its own. An object serves one operation, and asks no allocator again that failed.
 class SequenceAllocators {
  public:
@@ -65,13 +42,16 @@ class SequenceAllocators {
   // Makes the available allocators hand out nothing below `floor`.
   StatusOr<Summary> RaiseAll(uint64_t floor);
 
+  // Like RaiseAll(), but fails if an allocator is unavailable, or has been to this object.
+  Status RaiseAllOrFail(uint64_t floor);
+
   // Like RaiseAll(), and no later kLeased claim is below `floor`. Needs the master if an allocator
   // is unavailable.
   StatusOr<Summary> RaiseFloor(uint64_t floor);
 
   // If an allocator has been unavailable, records `floor` in the cluster map in the background.
   void PublishMissedFloor(uint64_t floor) {
-    if (!unavailable_allocators_.empty()) client_.RaiseMapCounterLater(sequence_id_, floor);
+    if (!unavailable_allocators_.empty()) client_.RaiseMapCounterLater(group_.sequence_id(), floor);
   }
 
   // These two also use the allocators in partitions that are being repaired. The first makes all
@@ -81,31 +61,24 @@ class SequenceAllocators {
   StatusOr<ValueRange> ClaimForRepair(uint64_t count);
 
  private:
-  struct State {
-    uint64_t value = 0;
-    uint64_t lease_count = 0;
-  };
-
   // Returns a value at or above the floor of every earlier RaiseFloor() that `owner` has missed.
   StatusOr<uint64_t> ReadMissedFloor(uint32_t owner);
 
-  uint32_t GetOwner(ValueRange stripe) const;
-  PartitionId GetPartition(uint32_t allocator) const;
+  // `value` must have a single owner.
+  uint32_t GetOwner(uint64_t value) const;
 
   // Fails if all allocators are unavailable.
   Status CheckAvailability() const;
 
   // Sets the value of `allocator` to min(max(value, floor) + count, limit), unless that is lower.
   // Returns the previous state, or nothing if the allocator is unavailable.
-  StatusOr<std::optional<State>> Advance(uint32_t allocator, uint64_t floor, uint64_t count,
-                                         uint64_t limit, ClaimKind kind = ClaimKind::kPlain);
+  StatusOr<std::optional<AllocatorState>> Advance(uint32_t allocator, uint64_t floor,
+                                                  uint64_t count, uint64_t limit,
+                                                  ClaimKind kind = ClaimKind::kPlain);
 
   access::DataClient& client_;
   std::unique_ptr<access::DataSession> session_;
-  catalog::StorageId sequence_id_;
-  uint32_t partition_count_;
-  uint32_t allocator_count_;
-  ProgramPointer program_;
+  AllocatorGroup group_;
   std::set<uint32_t> unavailable_allocators_;
   bool is_repair_ = false;
 };

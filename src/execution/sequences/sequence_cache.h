@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <optional>
 
@@ -11,23 +12,18 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "catalog/table.h"
+#include "execution/sequences/allocator_group.h"
 #include "io/clock.h"
+#include "types/warnings.h"
 
 namespace twinleaf::execution {
 
-// The AUTO_INCREMENT column or hidden key at `position` of `table`.
-struct Sequence {
-  const catalog::Table& table;
-  uint32_t position = 0;
-};
+class OrderedSequence;
 
-// Returns whether the column takes explicit values, and no unique key would detect a collision.
-bool NeedsLeases(Sequence sequence);
-
-// The blocks of sequence values that one aggregator process has claimed from the allocators (see
-// sequence_allocators.h). Thread-safe. Calls must be made on a fiber, with the DataClient of the
-// calling thread.
+// The sequences as one process uses them. Thread-safe. Calls must be made on a fiber, with the
+// DataClient of the calling thread. Those for an ordered sequence go to its OrderedSequence.
 //
+// For an unordered sequence, the process claims blocks of values (see sequence_allocators.h).
 // A block grows with the rate of use, and is checked against the allocators after a second. So a
 // table with few inserts behaves as on one server, and a busy one costs one write for thousands of
 // rows.
@@ -41,8 +37,14 @@ class SequenceCache {
   explicit SequenceCache(const io::Clock* clock) : clock_(clock) {}
 
   // Returns the first of `count` consecutive new values. Fails with error 1467 if they do not fit
-  // the column's type.
-  StatusOr<uint64_t> Generate(access::DataClient& client, Sequence sequence, uint64_t count);
+  // the column's type. Adds to the optional `warnings` if an ordered sequence had no quorum.
+  StatusOr<uint64_t> Generate(access::DataClient& client, Sequence sequence, uint64_t count,
+                              WarningList* warnings = nullptr);
+
+  // Returns a new value for a row that exists already, so the value need not be in order.
+  StatusOr<uint64_t> GenerateForStoredRow(access::DataClient& client, Sequence sequence) {
+    return GenerateFromBlock(client, sequence, 1);
+  }
 
   // Makes this process, and every later claim of any process, generate values above `value`.
   // Without a unique key on the column, no process generates `value` or a lower one afterwards.
@@ -77,10 +79,18 @@ class SequenceCache {
     uint64_t own_lease_count = 0;
     uint64_t expired_lease_count = 0;
     bool was_discarded = false;
+    uint64_t claimed_count = 0;
     uint32_t running_claim_count = 0;
   };
 
   enum class Purpose : uint8_t { kGeneratedValues, kExplicitValues };
+
+  StatusOr<uint64_t> GenerateFromBlock(access::DataClient& client, Sequence sequence,
+                                       uint64_t count);
+
+  std::shared_ptr<OrderedSequence> GetOrderedSequence(Sequence sequence);
+  // Returns the warning, and adds a cluster event unless this process has just done so.
+  Status ReportMissedQuorum(access::DataClient& client, const catalog::Table& table);
 
   // Claims values from `floor` or above, so that `block` comes nearer to holding `count`. Releases
   // `lock` meanwhile.
@@ -94,6 +104,8 @@ class SequenceCache {
   const io::Clock* clock_;
   std::mutex mutex_;
   absl::node_hash_map<catalog::StorageId, Block> blocks_;
+  absl::node_hash_map<catalog::StorageId, std::shared_ptr<OrderedSequence>> ordered_sequences_;
+  std::optional<MonotonicTime> last_event_time_;
 };
 
 }  // namespace twinleaf::execution

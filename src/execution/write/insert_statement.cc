@@ -470,9 +470,10 @@ class InsertBody : public StatementBody {
       const auto next_row = needs_id.begin() + static_cast<ptrdiff_t>(rows.backlog->read_row_count);
       later_count = std::find(next_row, needs_id.end(), false) - next_row;
     }
-    TL_ASSIGN_OR_RETURN(uint64_t first, context.sequences->Generate(*context.client,
-                                                                    {*node_.target.table, position},
-                                                                    (count + later_count) * step));
+    TL_ASSIGN_OR_RETURN(
+        uint64_t first,
+        context.sequences->Generate(*context.client, {*node_.target.table, position},
+                                    (count + later_count) * step, &frame.evaluation().warnings));
     if (step != 1) first += (step + context.auto_increment_offset - first % step) % step;
     if (is_id) {
       rows.next_reserved_id = first + count * step;

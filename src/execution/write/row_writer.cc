@@ -152,8 +152,9 @@ Status CheckEarlierIndexes(const WritableTable& table, const ChildLink& link, Ro
 
 StatusOr<Value> GenerateValue(const Sequence& sequence, Frame& frame) {
   const StatementContext& statement = *frame.statement();
-  TL_ASSIGN_OR_RETURN(const uint64_t number,
-                      statement.sequences->Generate(*statement.client, sequence, 1));
+  TL_ASSIGN_OR_RETURN(
+      const uint64_t number,
+      statement.sequences->Generate(*statement.client, sequence, 1, &frame.evaluation().warnings));
   return sequence.table.columns[sequence.position].type.is_unsigned
              ? Value::Uint(number)
              : Value::Int(static_cast<int64_t>(number));

@@ -235,6 +235,9 @@ bool AcceptTableOption(TokenStream& tokens, TableOptions& options) {
   const bool is_block_size = tokens.Is("KEY_BLOCK_SIZE");
   if (tokens.AcceptAny({"AUTO_INCREMENT =", "AUTO_INCREMENT"})) {
     options.auto_increment = tokens.ReadInteger();
+  } else if (tokens.AcceptAny({"AUTO_INCREMENT_MODE =", "AUTO_INCREMENT_MODE"})) {
+    options.has_ordered_ids = tokens.Accept("ORDERED");
+    if (!*options.has_ordered_ids) tokens.Expect("UNORDERED");
   } else if (tokens.AcceptAny({"COMMENT =", "COMMENT"})) {
     options.comment = tokens.ReadString();
   } else if (tokens.AcceptAny({"TTL =", "TTL"})) {

@@ -1,5 +1,7 @@
 #include "transaction/coordinator/coordinator.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 #include <map>
@@ -37,6 +39,17 @@ class RoutingCoordinator final : public Coordinator {
   }
 
   uint32_t GetPartitionCount() const override { return router_.partition_count(); }
+
+  const io::Environment& GetEnvironment() const override { return router_.environment(); }
+  void StartBackgroundFiber(Task task) override { fibers_.Start(std::move(task)); }
+
+  void ReportEvent(std::string_view kind, std::string_view detail) override {
+    spdlog::warn("{}: {}", kind, detail);
+    topology::MapChange change;
+    change.mutable_event()->set_kind(std::string(kind));
+    change.mutable_event()->set_detail(std::string(detail));
+    control_->SubmitChange(std::move(change), [](const Status&) {});
+  }
 
   uint64_t ReadClock() override { return router_.clock().CreateTimestamp(); }
 

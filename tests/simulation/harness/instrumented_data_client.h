@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "access/data_session.h"
 
@@ -23,6 +24,11 @@ class InstrumentedDataClient final : public access::DataClient {
   uint64_t target_count() const { return target_count_; }
 
   uint32_t GetPartitionCount() const override { return client_->GetPartitionCount(); }
+  const io::Environment& GetEnvironment() const override { return client_->GetEnvironment(); }
+  void StartBackgroundFiber(Task task) override { client_->StartBackgroundFiber(std::move(task)); }
+  void ReportEvent(std::string_view kind, std::string_view detail) override {
+    client_->ReportEvent(kind, detail);
+  }
   uint64_t ReadClock() override { return client_->ReadClock(); }
   access::CommitEvidence GetCommitEvidence() override { return client_->GetCommitEvidence(); }
   void ObserveCommitEvidence(const access::CommitEvidence& evidence) override {
