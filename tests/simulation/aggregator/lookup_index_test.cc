@@ -278,6 +278,26 @@ TEST_F(ForcedRecoveryTest, TheRepairCorrectsALookupIndex) {
   EXPECT_EQ(Query("DELETE FROM parent"), "OK 100");
 }
 
+using DefaultForeignKeyTest = ClusterFixture;
+
+// An expected failure: journal/bugs/open/foreign-key-needs-all-partitions.md.
+TEST_F(DefaultForeignKeyTest, AParentIsDeletedWhileAnotherPairIsLost) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
+  Execute("CREATE TABLE child (id INT PRIMARY KEY, parent_id INT REFERENCES parent (id))");
+  Execute("INSERT INTO parent VALUES (1)");
+  const std::string plan = Query("EXPLAIN SELECT * FROM parent WHERE id = 1");
+  simulation::SimulatedNode& primary =
+      cluster_->GetPrimary(std::stoul(plan.substr(plan.find("partitions=") + 11)));
+  for (simulation::SimulatedNode* leaf : cluster_->leaves()) {
+    if (leaf != &primary && leaf != cluster_->FindPartner(primary)) leaf->Kill();
+  }
+  cluster_->RunFor(3s);
+  ASSERT_EQ(Query("SELECT id FROM parent WHERE id = 1"), "1");
+  const std::string answer = Query("DELETE FROM parent WHERE id = 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "OK 1"), "ERROR 1213");
+}
+
 using LookupIndexUpgradeTest = ClusterFixture;
 
 TEST_F(LookupIndexUpgradeTest, FinalizationDropsTheLookupIndexesOfForeignKeys) {
