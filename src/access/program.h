@@ -91,12 +91,26 @@ enum class LockWait : uint8_t { kWait, kNoWait };
 // them. So a search keeps an entry only if it is absent, and its row only if it is present.
 enum class LockRetention : uint8_t { kAlways, kIfAbsent, kIfPresent };
 
+// A condition on the values of entries. Used on one thread, and never suspends.
+class RowFilter {
+ public:
+  virtual ~RowFilter() = default;
+
+  // Returns false only if `value` fails the condition whenever it is tested.
+  virtual bool MayMatch(std::string_view value) = 0;
+  virtual size_t GetMemorySize() const = 0;
+};
+
 struct RangeLock {
   LockMode mode = LockMode::kShared;  // Not kIncrement.
   LockWait wait = LockWait::kWait;
   // Optional. Locks the row of an index entry before the entry is locked, as the row's writers do.
   // It only avoids deadlocks: it can be called for other entries than the cursor returns.
   std::function<Status(std::string_view entry_value)> lock_row;
+  // Optional, and only for kExclusive. Other transactions may then lock and write the keys of the
+  // range while neither the old nor the new value matches, so the cursor's other entries can
+  // change.
+  std::shared_ptr<RowFilter> filter;
 };
 
 // One partition as a running program sees it, the writes of its own transaction included. Keys

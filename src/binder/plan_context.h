@@ -80,7 +80,9 @@ struct PlanContext {
   // each row has in the previous definition, whose transactions may still be open.
   bool locks_former_keys = false;
   bool reads_summaries_from_snapshot =
-      false;                                 // An INSERT ... SELECT with GROUP BY locks no source.
+      false;  // An INSERT ... SELECT with GROUP BY locks no source.
+  // UPDATE and DELETE set plan::RowLock::is_filtered, as under READ COMMITTED.
+  bool filters_write_locks = false;
   bool refuses_unrestricted_writes = false;  // sql_safe_updates
   bool measures_operators = false;           // For EXPLAIN ANALYZE.
   // A plan for an earlier version stays valid.

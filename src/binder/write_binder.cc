@@ -166,7 +166,7 @@ Status WriteBinder::CheckSubqueryTables(const catalog::Table& target) const {
 
 Status WriteBinder::AddModifyTarget(Source& source, TableOperation operation,
                                     plan::Modify& modify) {
-  source.lock.emplace();
+  source.lock = {.is_filtered = binder_.state().context.filters_write_locks};
   source.is_written = true;
   binder_.state().RecordTableUse({source.table->database, source.table->name}, operation,
                                  source.alias);

@@ -115,6 +115,8 @@ struct RowLock {
   bool is_acquired = true;
   // For single keys of the primary index or of a global one.
   access::LockRetention retention = access::LockRetention::kAlways;
+  // The scan may leave the rows that fail its filter to other writers. Since cluster version 7.
+  bool is_filtered = false;
 };
 
 // Reads the current partition in index order. Only below EachPartition. The scan of a global index

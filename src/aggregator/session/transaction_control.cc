@@ -33,11 +33,13 @@ bool TransactionControl::LocksAllReads() const {
   return !settings_->autocommit && next_isolation_.value_or(settings_->isolation) == kSerializable;
 }
 
+bool TransactionControl::IsReadCommitted() const {
+  return (IsOpen() ? isolation_ : next_isolation_.value_or(settings_->isolation)) ==
+         access::Isolation::kReadCommitted;
+}
+
 bool TransactionControl::HasAssignedReadCommitted() const {
-  constexpr access::Isolation kReadCommitted = access::Isolation::kReadCommitted;
-  if (IsOpen()) return has_assigned_isolation_ && isolation_ == kReadCommitted;
-  return IsNextIsolationAssigned() &&
-         next_isolation_.value_or(settings_->isolation) == kReadCommitted;
+  return IsReadCommitted() && (IsOpen() ? has_assigned_isolation_ : IsNextIsolationAssigned());
 }
 
 bool TransactionControl::IsNextIsolationAssigned() const {

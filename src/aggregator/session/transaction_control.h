@@ -41,7 +41,9 @@ class TransactionControl {
   // Returns whether the next statement is part of a SERIALIZABLE transaction. One that commits by
   // itself is serializable on a snapshot.
   bool LocksAllReads() const;
-  // Returns whether the next statement has READ COMMITTED by assignment, and not by default.
+  // Return whether the next statement has READ COMMITTED, and whether by assignment, not by
+  // default.
+  bool IsReadCommitted() const;
   bool HasAssignedReadCommitted() const;
   // Returns whether the transaction of the next statement continues after it, and may write.
   bool CanWriteAfterStatement() const {

@@ -254,6 +254,8 @@ planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
           .locks_former_keys =
               session.thread().schema_service().cutover_completer().HasTimedOutCutover(),
           .reads_summaries_from_snapshot = session.transaction().HasAssignedReadCommitted(),
+          .filters_write_locks = session.transaction().IsReadCommitted() &&
+                                 session.thread().GetClusterVersion() >= cluster_version::kPeakLoad,
           .refuses_unrestricted_writes = session.settings().refuses_unrestricted_writes,
           .active_version = session.thread().GetClusterVersion()};
 }

@@ -88,6 +88,8 @@ void Transfer(Archive& archive, plan::RowLock& lock) {
   archive.TransferEnum(lock.wait, plan::RowLock::Wait::kSkipLocked);
   archive.TransferBool(lock.is_acquired);
   archive.TransferEnum(lock.retention, access::LockRetention::kIfPresent);
+  if (archive.version().IncludesField(cluster_version::kPeakLoad, lock.is_filtered))
+    archive.TransferBool(lock.is_filtered);
   archive.RecordWrite();
 }
 

@@ -13,6 +13,7 @@
 #include "execution/operators/foldable_expression.h"
 #include "execution/operators/fulltext_search.h"
 #include "execution/operators/key_intervals.h"
+#include "execution/operators/lock_filter.h"
 #include "execution/row_buffer.h"
 #include "execution/table_codec.h"
 #include "types/utf8.h"
@@ -53,6 +54,8 @@ class ScanOperator : public Operator {
         node.columns, [&](const plan::ColumnSlot& column) { return codec_.Covers(column.column); });
     skips_locked_rows_ = node.lock && node.lock->wait == plan::RowLock::Wait::kSkipLocked;
     locks_ranges_ = node.lock && node.lock->is_acquired && !skips_locked_rows_;
+    filters_locks_ = locks_ranges_ && node.lock->is_filtered &&
+                     node.lock->mode == access::LockMode::kExclusive && CanFilterLocks(node);
     // A shared lock of an entry protects the columns that the entry has.
     const bool locks_rows =
         skips_locked_rows_ || (locks_ranges_ && node.lock->mode == access::LockMode::kExclusive);
@@ -320,6 +323,11 @@ class ScanOperator : public Operator {
       if (scan_.fetches_rows_) {
         lock.lock_row = [this](std::string_view entry_value) { return LockRow(entry_value); };
       }
+      if (scan_.filters_locks_ && lock_filter_ == nullptr) {
+        lock_filter_ = MakeLockFilter(node_, scan_.filter_decoder_, frame_.slots().size(),
+                                      frame_.evaluation());
+      }
+      lock.filter = lock_filter_;
       return partition_.ScanAndLock(range, node_.direction, lock);
     }
 
@@ -491,6 +499,7 @@ class ScanOperator : public Operator {
     const BatchConsumer* consume_batch_;  // May be null.
     std::string value_;
     std::string row_key_;
+    std::shared_ptr<access::RowFilter> lock_filter_;
     std::string next_key_;  // No entry is between the start of the last FindNextKey() and this key.
     Row entry_row_;
     std::optional<KeyRange> bounds_;  // From plan::Scan::previous_key and last_key.
@@ -606,6 +615,7 @@ class ScanOperator : public Operator {
   // Whether each entry only locates a row of the primary index.
   bool fetches_rows_ = false;
   bool locks_ranges_ = false;
+  bool filters_locks_ = false;
   bool skips_locked_rows_ = false;
   EntryDecoder filter_decoder_;
   EntryDecoder output_decoder_;  // The other columns, which only selected rows need.

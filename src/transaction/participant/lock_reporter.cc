@@ -40,6 +40,7 @@ LockDescription DescribeAwaitedLock(const LockOwner& waiter) {
   if (waiter.awaited_lock->is_owner_lock() && waiter.blocked_request != nullptr) {
     return DescribeRangeLock(*waiter.blocked_request);
   }
+  if (const Lock* lock = waiter.unwritten_lock) return DescribeKeyLock(lock->key, lock->mode);
   return DescribeKeyLock(waiter.awaited_lock->key, waiter.awaited_mode);
 }
 

@@ -446,7 +446,7 @@ std::unique_ptr<Cursor> WriteContext::ScanAndLock(const KeyRange& range, ScanDir
   if (status.ok()) status = SpillIfNeeded(0);
   return std::make_unique<LockingCursor>(
       std::make_unique<BatchingCursor>(this, range, direction, std::move(status)), range, direction,
-      lock, &locks_);
+      lock, &locks_, this);
 }
 
 Status WriteContext::WaitForOutcome(WriteSet& write_set) {
@@ -489,6 +489,12 @@ StatusOr<IncrementResult> WriteContext::TryIncrement(
   for (int wait_count = 0; wait_count < kMaxIncrementWaitCount; ++wait_count) {
     TL_RETURN_IF_ERROR(AcquireLock(key, mode, access::LockWait::kWait));
     if (branch.commit_dependency != nullptr) break;
+    // A filter needs the whole new value. It was granted before the lock, so that is a new one.
+    if (locks.FindFilteringOwner(branch, key) != nullptr) [[unlikely]] {
+      if (!was_holder && mode == access::LockMode::kIncrement)
+        locks.ReleaseKey(branch, branch.held_locks.size() - 1);
+      break;
+    }
     const auto admission = AdmitIncrements(partition_.escrow().PinCounter(branch.escrow, key),
                                            increments, accepts_value);
     partition_.escrow().UnpinCounter(branch.escrow);
@@ -641,6 +647,9 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
         branch_->extra_key_limit + 1, kAuxiliaryLimitFactor * shard_.options.max_branch_key_count);
   }
   TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
+  if (value && partition_.locks().has_filtered_ranges()) [[unlikely]] {
+    TL_RETURN_IF_ERROR(locks_.WaitForFilters(key, *value));
+  }
   if (branch_->writes != nullptr &&
       branch_->writes->size() >= shard_.options.max_branch_key_count + branch_->extra_key_limit &&
       !branch_->writes->contains(key)) {

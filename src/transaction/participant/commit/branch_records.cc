@@ -60,7 +60,7 @@ Lsn AppendRows(const ShardState& shard, RecordType type, const Branch& branch,
 
 void PutRangeLocks(const Branch& branch, std::string* metadata) {
   List<RangeLockValue> ranges;
-  for (const auto& [keys, mode] : branch.held_ranges) {
+  for (const auto& [keys, mode, filter] : branch.held_ranges) {
     ranges.push_back({keys.begin, keys.end, mode == access::LockMode::kExclusive});
   }
   PutMetadata(MetadataKey(MetadataKind::kRangeLocks, branch.id), ranges, metadata);

@@ -21,7 +21,7 @@ void RestoreRangeLocks(Branch& branch) {
 
 void RestoreLocks(Branch& branch, const PreparedValue& value) {
   const auto lock = [&](std::string_view key, access::LockMode mode) {
-    branch.partition->locks().Acquire(branch, key, mode, access::LockWait::kNoWait);
+    branch.partition->locks().RestoreKey(branch, key, mode);
   };
   storage::VisitMutations(branch.write_set->increments, [&](const storage::Mutation& mutation) {
     lock(mutation.key, access::LockMode::kIncrement);

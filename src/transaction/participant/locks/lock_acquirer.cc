@@ -1,5 +1,7 @@
 #include "transaction/participant/locks/lock_acquirer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -28,6 +30,8 @@ constexpr Duration kMaxProbeDelay = 128ms;
 // The end of a transaction wakes all that wait for its ranges. Those beyond this number continue
 // in later iterations of the loop.
 constexpr size_t kMaxUnpacedWaiterCount = 32;
+// Fewer than a branch spills, because a spilled range has no filter.
+constexpr size_t kMaxFilteredRangeCount = 15;
 // A burst of waiters that is served within this time is not an overload.
 constexpr Duration kMaxQueueOverloadDuration = 1s;
 // A decision that takes longer waits for a failover, and no client has been told of it.
@@ -85,21 +89,35 @@ Status LockAcquirer::AcquireKey(std::string_view key, LockMode mode, LockWait wa
 }
 
 Status LockAcquirer::AcquireRange(const KeyRange& range, LockMode mode, LockWait wait,
-                                  std::optional<size_t>* held_index) {
+                                  std::optional<size_t>* held_index,
+                                  const std::shared_ptr<access::RowFilter>& filter) {
   const size_t held_count = branch_.held_ranges.size();
   size_t claim_count = 0;
-  TL_RETURN_IF_ERROR(
-      Acquire([&] { return range; }, mode, wait,
-              [&] {
-                const size_t previous_count = locks_.CountRangeClaims();
-                const bool is_granted = locks_.AcquireRange(branch_, range, mode, held_index);
-                claim_count = std::max(locks_.CountRangeClaims(), previous_count) - previous_count;
-                return is_granted;
-              }));
+  TL_RETURN_IF_ERROR(Acquire(
+      [&] { return range; }, mode, wait,
+      [&] {
+        const size_t previous_count = locks_.CountRangeClaims();
+        const bool is_granted = locks_.AcquireRange(branch_, range, mode, held_index, filter);
+        claim_count = std::max(locks_.CountRangeClaims(), previous_count) - previous_count;
+        return is_granted;
+      }));
   const bool is_new = branch_.held_ranges.size() != held_count;
   size_t size = is_new ? 2 * (range.begin.size() + range.end.size()) + kRangeLockOverhead : 0;
+  if (is_new && filter != nullptr) size += filter->GetMemorySize();
   if (claim_count > 1) size += (claim_count - 1) * kOverlappingClaimSize;
   return size == 0 ? OkStatus() : shard_.branches.ChargeMemory(branch_, size);
+}
+
+Status LockAcquirer::WaitForFilters(std::string_view key, std::string_view value) {
+  if (!branch_.has_spilled_locks && !branch_.HasWritten(key))
+    branch_.unwritten_lock = locks_.FindLock(key);
+  const absl::Cleanup end_wait = [this] { branch_.unwritten_lock = nullptr; };
+  return Acquire([&] { return MakeKeyRange(key); }, LockMode::kExclusive, LockWait::kWait,
+                 [&] { return locks_.CheckFilters(branch_, key, value); });
+}
+
+bool LockAcquirer::CanAddFilter() const {
+  return branch_.held_ranges.size() < kMaxFilteredRangeCount;
 }
 
 StatusOr<bool> LockAcquirer::WaitForIncrement(std::string_view key) {

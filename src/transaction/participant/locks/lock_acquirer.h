@@ -27,7 +27,12 @@ class LockAcquirer {
   Status AcquireKey(std::string_view key, access::LockMode mode, access::LockWait wait);
   // See LockTable::AcquireRange() for `held_index`.
   Status AcquireRange(const KeyRange& range, access::LockMode mode, access::LockWait wait,
-                      std::optional<size_t>* held_index);
+                      std::optional<size_t>* held_index,
+                      const std::shared_ptr<access::RowFilter>& filter);
+  // Waits until no filtered range of another branch matches `value`. The branch must hold `key`.
+  Status WaitForFilters(std::string_view key, std::string_view value);
+  // Returns whether the branch's next range may have a filter. Each costs other writers a test.
+  bool CanAddFilter() const;
 
   // Waits, as for a lock, until a branch with increments on `key` ends. Returns false if there is
   // none. The branch must not hold `key`. All these waits of a call share one timeout.

@@ -122,7 +122,19 @@ bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
     }
     WithdrawRequest(owner);
   }
-  if (!is_locked) {
+  return AcquireUnrangedKey(owner, entry, key, mode, wait, has_priority);
+}
+
+void LockTable::RestoreKey(LockOwner& owner, std::string_view key, LockMode mode) {
+  if (held_ranges_.CoversRange(MakeKeyRange(key), {&owner, mode})) return;
+  const auto entry = locks_.lower_bound(key);
+  if (entry != locks_.end() && entry->first == key && entry->second->IsHeldBy(owner, mode)) return;
+  AcquireUnrangedKey(owner, entry, key, mode, access::LockWait::kNoWait, /*has_priority=*/false);
+}
+
+bool LockTable::AcquireUnrangedKey(LockOwner& owner, Locks::iterator entry, std::string_view key,
+                                   LockMode mode, access::LockWait wait, bool has_priority) {
+  if (entry == locks_.end() || entry->first != key) {
     auto lock = std::make_unique<Lock>();
     lock->key = key;
     Grant(*lock, owner, mode);
@@ -152,11 +164,15 @@ bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
 }
 
 bool LockTable::AcquireRange(LockOwner& owner, const KeyRange& range, LockMode mode,
-                             std::optional<size_t>* held_index) {
+                             std::optional<size_t>* held_index,
+                             const std::shared_ptr<access::RowFilter>& filter) {
   TL_CHECK(owner.awaited_lock == nullptr && mode != LockMode::kIncrement);
+  TL_CHECK(filter == nullptr || mode == LockMode::kExclusive);
   if (held_ranges_.CoversRange(range, {&owner, mode})) return true;
-  LockOwner* blocker = FindRangeBlocker(owner, range, mode);
-  if (blocker == nullptr) blocker = FindKeyBlocker(owner, range, mode);
+  LockOwner* blocker = filtered_ranges_.FindOwner(
+      range, [&](RangeMap::Claim claim) { return claim.owner != &owner; });
+  if (blocker == nullptr) blocker = FindRangeBlocker(owner, range, mode);
+  if (blocker == nullptr) blocker = FindKeyBlocker(owner, range, mode, filter != nullptr);
   if (blocker != nullptr) {
     BlockRequest(owner, range, mode, *blocker);
     return false;
@@ -164,17 +180,35 @@ bool LockTable::AcquireRange(LockOwner& owner, const KeyRange& range, LockMode m
   WithdrawRequest(owner);
   if (!held_index->has_value() || **held_index < owner.spilled_range_count) {
     *held_index = owner.spilled_range_count + owner.held_ranges.size();
-    GrantRange(owner, range, mode);
+    owner.held_ranges.push_back({range, mode, filter});
+    GetClaims(owner.held_ranges.back()).AddClaim(range, {&owner, mode});
     return true;
   }
-  held_ranges_.AddClaim(range, {&owner, mode});
-  KeyRange& held = owner.held_ranges[**held_index - owner.spilled_range_count].keys;
+  LockedRange& held_range = owner.held_ranges[**held_index - owner.spilled_range_count];
+  GetClaims(held_range).AddClaim(range, {&owner, mode});
+  KeyRange& held = held_range.keys;
   if (range.begin < held.begin) {
     held.begin = range.begin;
   } else {
     held.end = range.end;
   }
   return true;
+}
+
+LockOwner* LockTable::FindFilteringOwner(const LockOwner& owner, std::string_view key) const {
+  if (filtered_ranges_.empty()) return nullptr;
+  return filtered_ranges_.FindOwner(MakeKeyRange(key),
+                                    [&](RangeMap::Claim claim) { return claim.owner != &owner; });
+}
+
+bool LockTable::CheckFilters(LockOwner& owner, std::string_view key, std::string_view value) {
+  LockOwner* blocker = FindFilteringOwner(owner, key);
+  const auto is_matching = [&](const LockedRange& range) {
+    return range.filter != nullptr && range.keys.Contains(key) && range.filter->MayMatch(value);
+  };
+  if (blocker == nullptr || std::ranges::none_of(blocker->held_ranges, is_matching)) return true;
+  AwaitOwner(owner, *blocker);
+  return false;
 }
 
 void LockTable::GrantRange(LockOwner& owner, const KeyRange& range, LockMode mode) {
@@ -203,11 +237,15 @@ LockOwner* LockTable::FindRangeBlocker(LockOwner& owner, const KeyRange& range,
   });
 }
 
-LockOwner* LockTable::FindKeyBlocker(const LockOwner& owner, const KeyRange& range, LockMode mode) {
+LockOwner* LockTable::FindKeyBlocker(const LockOwner& owner, const KeyRange& range, LockMode mode,
+                                     bool is_filtered) {
   for (auto entry = locks_.lower_bound(range.begin);
        entry != locks_.end() && range.Contains(entry->first); ++entry) {
     Lock& lock = *entry->second;
     if (lock.IsHeldBy(owner, mode)) continue;
+    // Its holder may be waiting for an earlier filter of `owner`, and will test this one too.
+    if (is_filtered && lock.holders.size() == 1 && lock.holders[0]->unwritten_lock == &lock)
+      continue;
     if (!AreConflicting(lock.mode, mode)) {
       // A waiter has passed the range locks, and gets the key without another check.
       if (lock.waiters.empty()) continue;
@@ -232,7 +270,9 @@ bool LockTable::BlocksRequest(const LockOwner& owner, const LockOwner& waiter) c
   const auto is_blocking_claim = [&](RangeMap::Claim claim) {
     return claim.owner == &owner && AreConflicting(claim.mode, request.mode);
   };
+  // A request for a key does not wait for filters, but letting `owner` pass it is only unfair.
   return held_ranges_.FindOwner(request.keys, is_blocking_claim) != nullptr ||
+         filtered_ranges_.FindOwner(request.keys, is_blocking_claim) != nullptr ||
          std::ranges::any_of(std::views::reverse(owner.held_locks), [&](const Lock* lock) {
            return AreConflicting(lock->mode, request.mode) && request.keys.Contains(lock->key);
          });
@@ -284,7 +324,7 @@ void LockTable::ReleaseAll(LockOwner& owner) {
     ++spill_version_;
   }
   for (const LockedRange& range : owner.held_ranges) {
-    held_ranges_.RemoveClaim(range.keys, {&owner, range.mode});
+    GetClaims(range).RemoveClaim(range.keys, {&owner, range.mode});
   }
   owner.held_ranges.clear();
   for (Lock* lock : owner.held_locks) Release(*lock, owner);
@@ -298,8 +338,8 @@ void LockTable::RemoveSpilledLocks(LockOwner& owner, bool includes_ranges) {
   ++spill_version_;
   if (includes_ranges) {
     owner.spilled_range_count += owner.held_ranges.size();
-    for (const auto& [keys, mode] : std::exchange(owner.held_ranges, {}))
-      held_ranges_.RemoveClaim(keys, {&owner, mode});
+    for (const LockedRange& range : std::exchange(owner.held_ranges, {}))
+      GetClaims(range).RemoveClaim(range.keys, {&owner, range.mode});
   }
   for (Lock* lock : std::exchange(owner.held_locks, {})) {
     lock->waiters.empty() ? Release(*lock, owner) : owner.held_locks.push_back(lock);
@@ -330,10 +370,11 @@ void LockTable::RollBackLocks(LockOwner& owner, const LockSavepoint& savepoint) 
   TL_CHECK(owner.awaited_lock == nullptr);
   if (owner.held_ranges.size() > savepoint.range_count) {
     // Overlapping ranges share their claims.
-    for (const auto& [keys, mode] : owner.held_ranges)
-      held_ranges_.RemoveClaim(keys, {&owner, mode});
+    for (const LockedRange& range : owner.held_ranges)
+      GetClaims(range).RemoveClaim(range.keys, {&owner, range.mode});
     owner.held_ranges.resize(savepoint.range_count);
-    for (const auto& [keys, mode] : owner.held_ranges) held_ranges_.AddClaim(keys, {&owner, mode});
+    for (const LockedRange& range : owner.held_ranges)
+      GetClaims(range).AddClaim(range.keys, {&owner, range.mode});
   }
   for (; owner.upgraded_locks.size() > savepoint.upgrade_count; owner.upgraded_locks.pop_back()) {
     owner.upgraded_locks.back()->mode = LockMode::kShared;

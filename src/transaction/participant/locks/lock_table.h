@@ -24,6 +24,7 @@ struct Lock;
 struct LockedRange {
   KeyRange keys;
   access::LockMode mode = access::LockMode::kShared;
+  std::shared_ptr<access::RowFilter> filter;  // See access::RangeLock.
 };
 
 // A request that has met a range lock, or a request for a range that has met any lock.
@@ -59,6 +60,8 @@ struct LockOwner
   std::unique_ptr<Lock> owner_lock;
   Lock* awaited_lock = nullptr;
   access::LockMode awaited_mode = access::LockMode::kShared;
+  // A lock whose key it has not written, and cannot write before it has passed all filters.
+  const Lock* unwritten_lock = nullptr;
   // Its wait ends soon by itself, so deadlock probes stop here.
   bool has_short_lock_wait = false;
   // A deadlock aborts the youngest of its waiters with the highest rank.
@@ -107,6 +110,9 @@ bool BlocksAtSavepoint(const LockOwner& holder, const LockSavepoint& savepoint,
 //
 // A conflict that involves a range has no queue. Instead, a blocked request keeps out later ones,
 // except those of the owners that it waits for.
+//
+// A range lock with a filter conflicts with all other ranges, and waits for the keys in it. Once
+// granted, it covers no key. Its owner locks the keys that match, and writers call CheckFilters().
 class LockTable {
  public:
   // Returns whether `owner` has the lock. If not, and `wait` is kWait, it has become a waiter,
@@ -118,14 +124,29 @@ class LockTable {
   // Like Acquire() with kWait. `owner` must have no increments. `*held_index` is the index of a
   // held range that `range` adjoins, and is set if the owner gets a new one.
   bool AcquireRange(LockOwner& owner, const KeyRange& range, access::LockMode mode,
-                    std::optional<size_t>* held_index);
+                    std::optional<size_t>* held_index,
+                    const std::shared_ptr<access::RowFilter>& filter = nullptr);
+
+  // Returns another owner whose filtered range includes `key`, or null.
+  LockOwner* FindFilteringOwner(const LockOwner& owner, std::string_view key) const;
+  // Returns whether `owner`, which holds `key`, may give it `value`. If not, it has become a waiter
+  // as after Acquire().
+  bool CheckFilters(LockOwner& owner, std::string_view key, std::string_view value);
+  bool has_filtered_ranges() const { return !filtered_ranges_.empty(); }
+
   // The memory of range locks grows with this count, which is quadratic if they overlap.
-  size_t CountRangeClaims() const { return held_ranges_.claim_count(); }
+  size_t CountRangeClaims() const {
+    return held_ranges_.claim_count() + filtered_ranges_.claim_count();
+  }
 
   // Gives `owner` a range lock that is known not to conflict.
   void GrantRange(LockOwner& owner, const KeyRange& range, access::LockMode mode);
 
-  // Returns whether `owner` has a range lock that includes `key`.
+  // Gives a recovered `owner` the lock of `key`. A filter is not recovered, so the range of another
+  // such owner can include the key.
+  void RestoreKey(LockOwner& owner, std::string_view key, access::LockMode mode);
+
+  // Returns whether `owner` has a range lock without a filter that includes `key`.
   bool HasRangeLock(LockOwner& owner, std::string_view key) const;
 
   // Makes `owner` wait for the owner lock of `blocker`, without keeping anybody out.
@@ -168,10 +189,20 @@ class LockTable {
   void set_early_release_lsn(Lsn lsn) { early_release_lsn_ = lsn; }
 
  private:
+  using Locks = absl::btree_map<std::string_view, std::unique_ptr<Lock>>;
+
+  // Acquire() without regard to ranges. `entry` is the lower bound of `key`.
+  bool AcquireUnrangedKey(LockOwner& owner, Locks::iterator entry, std::string_view key,
+                          access::LockMode mode, access::LockWait wait, bool has_priority);
+  RangeMap& GetClaims(const LockedRange& range) {
+    return range.filter ? filtered_ranges_ : held_ranges_;
+  }
+
   // These return an owner that a request must wait for, or null.
   LockOwner* FindRangeBlocker(LockOwner& owner, const KeyRange& range, access::LockMode mode) const;
   // Also upgrades the keys that only `owner` holds, so that no waiter can join it there.
-  LockOwner* FindKeyBlocker(const LockOwner& owner, const KeyRange& range, access::LockMode mode);
+  LockOwner* FindKeyBlocker(const LockOwner& owner, const KeyRange& range, access::LockMode mode,
+                            bool is_filtered);
   // Returns whether the blocked request of `waiter` cannot be granted before `owner` ends.
   bool BlocksRequest(const LockOwner& owner, const LockOwner& waiter) const;
   void BlockRequest(LockOwner& owner, const KeyRange& range, access::LockMode mode,
@@ -184,8 +215,9 @@ class LockTable {
   void AdvanceQueue(Lock& lock);
 
   // A key points into its Lock.
-  absl::btree_map<std::string_view, std::unique_ptr<Lock>> locks_;
+  Locks locks_;
   RangeMap held_ranges_;
+  RangeMap filtered_ranges_;
   RangeMap blocked_ranges_;
   std::vector<LockOwner*> spilled_owners_;
   uint64_t spill_version_ = 0;

@@ -21,16 +21,16 @@ StatusOr<bool> LockingCursor::LockNextEntry() {
     has_extended_lock_ = false;
     const bool has_entry = entries_->Next();
     TL_RETURN_IF_ERROR(entries_->status());
-    if (!unlocked_range_) return has_entry;
-    if (!has_entry) {
+    if (unlocked_range_ && !has_entry) {
       TL_RETURN_IF_ERROR(LockRange(*unlocked_range_));
       unlocked_range_.reset();
-    } else if (unlocked_range_->Contains(entries_->key())) {
+    } else if (unlocked_range_ && unlocked_range_->Contains(entries_->key())) {
       // The row comes before its entry, as for its writers. The gap comes before both, so that two
       // scans queue there.
       if (lock_.lock_row) TL_RETURN_IF_ERROR(LockGap());
       if (is_current()) TL_RETURN_IF_ERROR(LockEntry());
     }
+    if (lock_.filter && has_entry && is_current()) TL_RETURN_IF_ERROR(LockMatchingKey());
     if (is_current()) return has_entry;
   }
 }
@@ -52,7 +52,15 @@ Status LockingCursor::LockUpTo(bool is_above_entry) {
 Status LockingCursor::LockRange(const KeyRange& range) {
   if (!range.Contains(range.begin)) return OkStatus();
   has_extended_lock_ = true;
-  return locks_.AcquireRange(range, lock_.mode, lock_.wait, &held_index_);
+  return locks_.AcquireRange(range, lock_.mode, lock_.wait, &held_index_, lock_.filter);
+}
+
+Status LockingCursor::LockMatchingKey() {
+  if (entries_->key() == last_locked_key_ || !lock_.filter->MayMatch(entries_->value()))
+    return OkStatus();
+  last_locked_key_ = entries_->key();
+  has_extended_lock_ = true;
+  return partition_.Lock(last_locked_key_, lock_.mode, lock_.wait);
 }
 
 }  // namespace twinleaf::transaction

@@ -24,14 +24,17 @@ class RewindableCursor : public Cursor {
 // range lock over it, and reads again if anything may have changed in between.
 class LockingCursor final : public Cursor {
  public:
-  // `entries` has the same `range` and `direction`. `locks` must outlive the cursor.
+  // `entries` has the same `range` and `direction`. The pointers must outlive the cursor.
   LockingCursor(std::unique_ptr<RewindableCursor> entries, KeyRange range, ScanDirection direction,
-                access::RangeLock lock, LockAcquirer* locks)
+                access::RangeLock lock, LockAcquirer* locks, access::PartitionAccess* partition)
       : entries_(std::move(entries)),
         unlocked_range_(std::move(range)),
         is_forward_(direction == ScanDirection::kForward),
         lock_(std::move(lock)),
-        locks_(*locks) {}
+        locks_(*locks),
+        partition_(*partition) {
+    if (!locks_.CanAddFilter()) lock_.filter = nullptr;
+  }
 
   bool Next() override;
 
@@ -43,14 +46,18 @@ class LockingCursor final : public Cursor {
   Status LockEntry();
   Status LockUpTo(bool is_above_entry);
   Status LockRange(const KeyRange& range);
+  // A filtered range covers no key, so this locks that of the current entry if it matches.
+  Status LockMatchingKey();
 
   std::unique_ptr<RewindableCursor> entries_;
   std::optional<KeyRange> unlocked_range_;  // Empty once all is locked.
   bool is_forward_;
   access::RangeLock lock_;
   LockAcquirer& locks_;
+  access::PartitionAccess& partition_;  // Its key locks can spill.
   std::optional<size_t> held_index_;
   KeyRange step_range_;
+  std::string last_locked_key_;
   bool has_extended_lock_ = false;  // Since the last call of `entries_->Next()`.
 };
 
