@@ -50,6 +50,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Fewer partitions and rounds for each read](design/fan-out.md)
 - [The fault figures of release 0.3.0](design/fault-figures-of-0.3.0.md)
 - [A takeover fences all witnesses](design/fence-quorum.md)
+- [Range locks with a filter](design/filtered-range-locks.md)
 - [Deciding and reporting transactions after FORCE](design/forced-transactions.md)
 - [Full-text indexes are local, and rows are ranked from their text](design/fulltext-index.md)
 - [Generated columns are always stored](design/generated-columns.md)
@@ -80,6 +81,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Module boundaries, fibers and the runtime](design/module-boundaries.md)
 - [Rotating the cluster secret, and testing upgrades](design/online-maintenance.md)
 - [Online schema changes](design/online-schema-changes.md)
+- [Ordered AUTO_INCREMENT values](design/ordered-ids.md)
 - [Own writes on top of a snapshot](design/own-writes.md)
 - [An ordered cache of pages above RocksDB](design/page-cache.md)
 - [The pair protocol](design/pair-protocol.md)
@@ -143,6 +145,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Row expiration resumes before a long interruption of a load has ended (open)](bugs/open/expiration-during-late-load.md)
 - [Row expiration pauses for longer than it must (open)](bugs/open/expiration-resumes-late.md)
 - [Nine fault scenarios failed on 240 nodes (partly open)](bugs/open/fault-scenarios-on-240-nodes.md)
+- [Deleting a parent, or finding its children, needs every partition](bugs/open/foreign-key-needs-all-partitions.md)
 - [A new index cannot take the name of a foreign key's implicit index (open)](bugs/open/implicit-index-keeps-its-name.md)
 - [An aggregator that is isolated with a pair ignores later locks and account changes (open)](bugs/open/isolated-minority-ignores-locks.md)
 - [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
@@ -627,6 +630,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Texts with a UTC offset, and constraints, were evaluated in another time zone](bugs/fixed/replication/texts-and-constraints-lack-time-zone.md)
 - [A stale disk image served with a part of a job's batch](bugs/fixed/replication/unreported-job-batch-is-cut.md)
 - [An UPDATE left generated values of two time zones in a row](bugs/fixed/replication/update-mixes-time-zones.md)
+- [An added AUTO_INCREMENT column still ended the binary log](bugs/fixed/replication/waiting-numbering-ends-binary-log.md)
 - [A solo leaf chose a witness in its own failure domain](bugs/fixed/replication/witness-in-own-domain.md)
 - [Witnesses filled up with the records of pairs that were in sync again](bugs/fixed/replication/witness-keeps-obsolete-records.md)
 - [A witness reported damage when a read raced with the rewrite of its file](bugs/fixed/replication/witness-read-races-with-compaction.md)

@@ -30,4 +30,12 @@ A scan of a secondary index still locks all rows in its range. Its filter would 
 index entry unchanged.
 
 ## Measured
-MEASUREMENTS
+One client deleted 500,000 of 1.5 million rows by an unindexed date, with autocommit, while another inserted current rows. The cluster had 2 aggregators,
+4 leaves and 64 partitions on 8 cores. REPEATABLE READ stands for the former locks. The ranges are of three alternating runs.
+
+| Locks | Slowest insert | The `DELETE` | A `DELETE` that matches none of 1 million rows |
+|---|---|---|---|
+| Whole range | 0.49 to 0.62 s | 0.36 to 0.40 s | 0.11 to 0.13 s |
+| With the filter | 0.028 to 0.037 s | 0.48 to 0.62 s | 0.16 to 0.20 s |
+
+The statement itself takes about 1.5 times as long. It evaluates the filter twice for each row, once for the lock and once in the scan, and locks each matching key.
