@@ -51,6 +51,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The fault figures of release 0.3.0](design/fault-figures-of-0.3.0.md)
 - [A takeover fences all witnesses](design/fence-quorum.md)
 - [Range locks with a filter](design/filtered-range-locks.md)
+- [Finding collapses: the retry loop, simulated CPU time and the peak scenario](design/finding-collapses.md)
 - [Deciding and reporting transactions after FORCE](design/forced-transactions.md)
 - [Full-text indexes are local, and rows are ranked from their text](design/fulltext-index.md)
 - [Generated columns are always stored](design/generated-columns.md)
