@@ -28,6 +28,9 @@ namespace {
 
 using topology::Node;
 
+// A link closes after two to three such periods without a message.
+constexpr int kIdleLinkTickCount = 25;
+
 Node DescribeNode(const ControlAgent::Options& options, const NodeIdentity& identity,
                   BootId boot_id) {
   const auto choose = [](const std::string& value, const std::string& fallback) {
@@ -156,6 +159,10 @@ class Agent final : public ControlAgent {
       map_refresher_.HandleTick(distributor_.map()->state().nodes_size());
     }
     stop_sequence_.HandleTick();
+    // A node that is monitored needs its links to all nodes again soon.
+    if (++tick_count_ % kIdleLinkTickCount == 0 && !collector_.HasQueriedRecently()) {
+      messenger_.CloseIdleLinks(kControlShard);
+    }
   }
 
   master::Heartbeat CreateHeartbeat() const {
@@ -301,6 +308,7 @@ class Agent final : public ControlAgent {
   EpochPoller epoch_poller_;
   StopSequence stop_sequence_;
   std::vector<std::unique_ptr<ShardClient>> clients_;
+  uint64_t tick_count_ = 0;
   int stalled_tick_count_ = 0;
   mutable std::mutex shared_map_mutex_;
   topology::ClusterMapPointer shared_map_;

@@ -9,12 +9,14 @@ namespace twinleaf::membership {
 namespace {
 
 constexpr Duration kQueryTimeout = std::chrono::milliseconds(500);
+constexpr Duration kMaxMonitoringPeriod = std::chrono::seconds(90);
 
 }  // namespace
 
 StatusCollector::StatusCollector(const io::Environment& environment, rpc::Transport* transport,
                                  MapDistributor* distributor)
-    : transport_(transport),
+    : clock_(environment.clock),
+      transport_(transport),
       distributor_(distributor),
       query_id_((*environment.random)()),
       timer_(environment.loop) {}
@@ -22,6 +24,10 @@ StatusCollector::StatusCollector(const io::Environment& environment, rpc::Transp
 void StatusCollector::Query(Callback callback) {
   next_callbacks_.push_back(std::move(callback));
   if (!timer_.is_pending()) StartQuery();
+}
+
+bool StatusCollector::HasQueriedRecently() const {
+  return query_time_ > clock_->GetMonotonicTime() - kMaxMonitoringPeriod;
 }
 
 void StatusCollector::HandleReply(NodeId node_id, StatusReply reply) {
@@ -38,6 +44,7 @@ void StatusCollector::HandleLinkFailure(NodeId node_id) { StopWaitingFor(node_id
 
 void StatusCollector::StartQuery() {
   callbacks_ = std::exchange(next_callbacks_, {});
+  query_time_ = clock_->GetMonotonicTime();
   MembershipMessage message;
   message.set_status_query_id(++query_id_);
   for (const topology::Node& node : distributor_->map()->state().nodes()) {

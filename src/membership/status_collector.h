@@ -24,6 +24,8 @@ class StatusCollector {
                   MapDistributor* distributor);
 
   void Query(Callback callback);
+  // Returns whether a query has begun within the usual periods of monitoring.
+  bool HasQueriedRecently() const;
   void HandleReply(NodeId node_id, StatusReply reply);
   void HandleLinkFailure(NodeId node_id);
 
@@ -33,9 +35,11 @@ class StatusCollector {
   bool IsQueryComplete() const;
   void FinishQuery();
 
+  const io::Clock* clock_;
   rpc::Transport* transport_;
   MapDistributor* distributor_;
   uint64_t query_id_;
+  MonotonicTime query_time_ = MonotonicTime::min();
   std::set<NodeId> awaited_ids_;
   // The leaves that the map has as down are awaited only until any leaf has replied. Without a
   // master, no new map says that one has returned.

@@ -36,6 +36,9 @@ inline constexpr uint8_t kPollIntervalFrameType = 0xfe;
 // See Transport::Expedite(). Holds whether the receiver passes it on to its replicas. Needs
 // cluster_version::kPeakLoad.
 inline constexpr uint8_t kExpediteFrameType = 0xfd;
+// Offers to close an idle link, and holds the number of messages that the sender has received on
+// it. If that is all, the receiver closes the link. Needs cluster_version::kPeakLoad.
+inline constexpr uint8_t kIdleFrameType = 0xfc;
 
 struct Frame {
   size_t GetEncodedSize() const { return kFrameHeaderSize + payload.size(); }

@@ -85,6 +85,8 @@ Transport* Messenger::AddShard(ShardIndex shard, const io::Environment& environm
   return transport.get();
 }
 
+void Messenger::CloseIdleLinks(ShardIndex shard) { transports_.at(shard)->CloseIdleLinks(); }
+
 Transport* Messenger::GetTransport(ShardIndex shard) const { return transports_.at(shard).get(); }
 
 Status Messenger::Listen(const io::Environment& environment) {

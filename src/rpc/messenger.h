@@ -45,6 +45,12 @@ class Messenger {
   // Returns the transport that AddShard() has created for `shard`.
   Transport* GetTransport(ShardIndex shard) const;
 
+  // Closes the links that `shard` has dialed and that have carried no message during two periods
+  // between these calls. No message is lost, and neither side gets a link failure, so the shards at
+  // both ends must keep no state that ends with a link. Call it on the loop of `shard`, at most
+  // once a second.
+  void CloseIdleLinks(ShardIndex shard);
+
   // Accepts connections on the loop of `environment` and hands each to the shard that it names.
   Status Listen(const io::Environment& environment);
 

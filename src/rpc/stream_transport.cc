@@ -13,6 +13,7 @@ namespace twinleaf::rpc {
 namespace {
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
+constexpr int kMaxIdlePeriodCount = 2;
 constexpr size_t kMaxPendingOutputSize = 2 * kMaxPayloadSize;
 // Covers several statements of a lock holder, with the round trips to its client.
 constexpr Duration kExpeditionDuration = std::chrono::milliseconds(20);
@@ -67,6 +68,10 @@ class StreamTransport::Connection final : private io::StreamHandler {
   // The node id is nonzero once the connection belongs to a link.
   Endpoint peer;
   bool is_closing = false;
+  uint64_t sent_message_count = 0;
+  uint64_t received_message_count = 0;
+  // An idle frame of this connection's link may await its answer.
+  bool may_hold_output = false;
   // When the peer's last expedite frame expires.
   MonotonicTime expedition_end_time = MonotonicTime::min();
 
@@ -99,6 +104,11 @@ class StreamTransport::Connection final : private io::StreamHandler {
       expedition_end_time = transport_->SuspendDelays(ByteReader(frame.payload).ReadBool());
       return;
     }
+    if (frame.type == kIdleFrameType) {
+      return transport_->HandleIdleFrame(peer, ByteReader(frame.payload).ReadVarint());
+    }
+    ++received_message_count;
+    if (std::exchange(may_hold_output, false)) transport_->ResumeLink(peer);
     if (frame.type == static_cast<uint8_t>(Service::kRequest)) {
       transport_->environment_.loop->AllowPollInterval(peer_delay_.delay, peer_delay_.is_saturated);
     }
@@ -179,10 +189,15 @@ void StreamTransport::Send(Endpoint receiver, Service service, PayloadEncoder en
   const auto type = static_cast<uint8_t>(service);
   if (receiver != local_) {
     const auto entry = links_.find(receiver);
-    const Link& link = entry != links_.end() ? entry->second : OpenLink(receiver);
+    Link& link = entry != links_.end() ? entry->second : OpenLink(receiver);
     if (link.peer_version < GetClusterVersion()) [[unlikely]]
       CloseLink(receiver);
     if (!link.is_failed) {
+      if (link.held_output) [[unlikely]] {
+        if (!AppendFrame(type, encode, &*link.held_output)) CloseLink(receiver);
+        return;
+      }
+      ++link.connections.front()->sent_message_count;
       if (service == Service::kRequest) link.connections.front()->AnnounceAllowedDelay();
       if (service == Service::kReplication &&
           environment_.clock->GetMonotonicTime() < replica_expedition_end_time_) {
@@ -215,6 +230,7 @@ void StreamTransport::SendToAddress(const std::string& address, Service service,
   Connection& connection = existing != connections_.end()
                                ? *existing
                                : Dial(address, {0, kControlShard}, ++last_link_id_);
+  ++connection.sent_message_count;
   AppendFrame(
       static_cast<uint8_t>(service), [&](ByteWriter& writer) { writer.WriteRaw(payload); },
       &connection.stream->GetOutputBuffer());
@@ -223,11 +239,80 @@ void StreamTransport::SendToAddress(const std::string& address, Service service,
 void StreamTransport::CloseLink(Endpoint peer) {
   const auto entry = links_.find(peer);
   if (entry == links_.end() || std::exchange(entry->second.is_failed, true)) return;
-  for (Connection* connection : std::exchange(entry->second.connections, {})) {
+  entry->second.held_output.reset();
+  DetachConnections(entry->second);
+  environment_.loop->Defer([this, peer] { ReportFailure(peer); });
+}
+
+void StreamTransport::DetachConnections(Link& link) {
+  for (Connection* connection : std::exchange(link.connections, {})) {
     connection->peer.node_id = 0;
     CloseConnection(*connection);
   }
-  environment_.loop->Defer([this, peer] { ReportFailure(peer); });
+}
+
+uint64_t StreamTransport::SumCounts(const Link& link, uint64_t Connection::*count) {
+  uint64_t sum = 0;
+  for (const Connection* connection : link.connections) sum += connection->*count;
+  return sum;
+}
+
+// The peer closes the link only if none of its messages is in flight, and this side holds its own.
+void StreamTransport::CloseIdleLinks() {
+  if (GetClusterVersion() < cluster_version::kPeakLoad) return;
+  // The order of `links_` differs between processes.
+  std::vector<Endpoint> peers;
+  for (const auto& [peer, link] : links_) {
+    if (!link.is_failed && link.peer_link_id != 0 &&
+        !link.connections.front()->dialed_address.empty()) {
+      peers.push_back(peer);
+    }
+  }
+  std::ranges::sort(peers);
+  for (const Endpoint peer : peers) {
+    Link& link = links_.at(peer);
+    if (link.held_output || link.peer_version < GetClusterVersion()) {
+      CloseLink(peer);
+      continue;
+    }
+    const uint64_t received_count = SumCounts(link, &Connection::received_message_count);
+    const uint64_t count = received_count + SumCounts(link, &Connection::sent_message_count);
+    const bool is_idle = std::exchange(link.message_count, count) == count;
+    link.idle_period_count = is_idle ? link.idle_period_count + 1 : 0;
+    if (link.idle_period_count < kMaxIdlePeriodCount) continue;
+    link.held_output.emplace();
+    for (Connection* connection : link.connections) connection->may_hold_output = true;
+    AppendFrame(
+        kIdleFrameType, [&](ByteWriter& writer) { writer.WriteVarint(received_count); },
+        &link.connections.front()->stream->GetOutputBuffer());
+  }
+}
+
+void StreamTransport::HandleIdleFrame(Endpoint peer, uint64_t received_count) {
+  if (SumCounts(links_.at(peer), &Connection::sent_message_count) == received_count) {
+    RetireLink(peer);
+  }
+}
+
+void StreamTransport::ResumeLink(Endpoint peer) {
+  Link& link = links_.at(peer);
+  const std::string output = std::exchange(link.held_output, std::nullopt).value_or("");
+  if (output.empty()) return;
+  Connection& connection = *link.connections.front();
+  connection.stream->GetOutputBuffer() += output;
+  for (std::string_view frames = output; !frames.empty(); ++connection.sent_message_count) {
+    frames.remove_prefix((*ParseFrame(frames, kMaxPayloadSize))->GetEncodedSize());
+  }
+}
+
+void StreamTransport::RetireLink(Endpoint peer) {
+  Link retired = std::move(links_.extract(peer).mapped());
+  DetachConnections(retired);
+  if (retired.held_output.value_or("").empty()) return;
+  Link& link = OpenLink(peer);
+  if (link.is_failed) return;
+  link.held_output = std::move(retired.held_output);
+  ResumeLink(peer);
 }
 
 size_t StreamTransport::GetPendingOutputSize(Endpoint receiver) const {
@@ -353,7 +438,13 @@ bool StreamTransport::JoinLink(Connection& connection, const Hello& hello) {
   const bool is_member = connection.peer.node_id != 0;
   if (peer == local_ || is_for_another_node || (is_member && connection.peer != peer)) return false;
 
-  const auto entry = links_.find(peer);
+  auto entry = links_.find(peer);
+  // The peer has accepted this side's idle frame, and its next link has overtaken the closing.
+  if (entry != links_.end() && entry->second.held_output && !is_member &&
+      entry->second.peer_boot_id == hello.boot_id && entry->second.peer_link_id < hello.link_id) {
+    RetireLink(peer);
+    entry = links_.find(peer);
+  }
   Link* link = entry != links_.end() ? &entry->second : nullptr;
   const bool is_same_link = link != nullptr && !link->is_failed &&
                             link->peer_boot_id == hello.boot_id &&
@@ -388,14 +479,15 @@ bool StreamTransport::JoinLink(Connection& connection, const Hello& hello) {
   link->peer_version = hello.versions.max;
   if (is_member) return true;
   connection.peer = peer;
+  connection.may_hold_output = link->held_output.has_value();
   link->connections.push_back(&connection);
   if (!is_dialed_by_address) SendHello(connection, peer.node_id, link->id);
   return true;
 }
 
 void StreamTransport::CloseConnection(Connection& connection) {
-  if (connection.peer.node_id != 0) {
-    CloseLink(connection.peer);
+  if (const Endpoint peer = connection.peer; peer.node_id != 0) {
+    links_.at(peer).held_output ? RetireLink(peer) : CloseLink(peer);
   } else if (!std::exchange(connection.is_closing, true)) {
     environment_.loop->Defer(
         [this, position = connection.position] { connections_.erase(position); });

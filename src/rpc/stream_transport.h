@@ -6,6 +6,7 @@
 #include <array>
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ class StreamTransport final : public Transport {
   void Expedite(Endpoint peer) override;
   bool IsExpeditedBy(Endpoint peer) const override;
 
+  // See Messenger::CloseIdleLinks().
+  void CloseIdleLinks();
+
   // Takes over an accepted connection whose preamble has been consumed. Thread-safe.
   void AdoptSocket(std::unique_ptr<io::Socket> socket);
 
@@ -55,6 +59,13 @@ class StreamTransport final : public Transport {
     ClusterVersion peer_version = 0;
     // The failure has not been reported yet. Until then messages in both directions are dropped.
     bool is_failed = false;
+    // The messages in both directions as of the last CloseIdleLinks(), and the consecutive calls
+    // that have found that count unchanged.
+    uint64_t message_count = 0;
+    int idle_period_count = 0;
+    // Set from this side's idle frame until the peer closes the link or sends a message. It holds
+    // the frames that were sent meanwhile.
+    std::optional<std::string> held_output;
   };
 
   // The newest link that a peer has announced. It fences connections of older links.
@@ -79,6 +90,14 @@ class StreamTransport final : public Transport {
 
   // Returns the time until which the loop's delays are suspended.
   MonotonicTime SuspendDelays(bool includes_replicas);
+
+  void HandleIdleFrame(Endpoint peer, uint64_t received_count);
+  // Call it for each message from `peer`, which shows that it has declined any idle frame.
+  void ResumeLink(Endpoint peer);
+  // Removes the link to `peer` without a failure. Its held output continues on a new link.
+  void RetireLink(Endpoint peer);
+  void DetachConnections(Link& link);
+  static uint64_t SumCounts(const Link& link, uint64_t Connection::*count);
 
   void CloseConnection(Connection& connection);
   void ReportFailure(Endpoint peer);

@@ -106,6 +106,54 @@ TEST(TransportTest, ExpeditionReachesThePeerAndItsReplicaAndEnds) {
   }
 }
 
+constexpr VersionRange kIdleLinkVersions{cluster_version::kPeakLoad, cluster_version::kPeakLoad};
+
+// A reset is a failure only while a link is open.
+TEST(TransportTest, IdleLinkClosesWithoutAFailureFromClusterVersion7) {
+  for (const bool is_supported : {true, false}) {
+    Simulator simulator(1);
+    const VersionRange versions = is_supported ? kIdleLinkVersions : VersionRange{6, 6};
+    TestNode first(simulator, 1, 1, nullptr, versions);
+    TestNode second(simulator, 2, 1, nullptr, versions);
+    first.Send(2, "a");
+    for (int period = 0; period < 3; ++period) {
+      simulator.RunFor(seconds(1));
+      first.messenger.CloseIdleLinks(kControlShard);
+    }
+    simulator.RunFor(seconds(1));
+    EXPECT_THAT(second.events, ElementsAre("a"));
+    simulator.fabric().BreakConnections(GetHost(1), GetHost(2));
+    simulator.RunFor(seconds(1));
+    EXPECT_EQ(first.events.size(), is_supported ? 0 : 1);
+  }
+}
+
+TEST(TransportTest, MessagesThatRaceWithTheClosingOfAnIdleLinkArriveOnceAndInOrder) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Simulator simulator(seed);
+    TestNode first(simulator, 1, 1, nullptr, kIdleLinkVersions);
+    TestNode second(simulator, 2, 1, nullptr, kIdleLinkVersions);
+    const std::array<TestNode*, 2> nodes = {&first, &second};
+    std::array<std::vector<std::string>, 2> expected_events;
+    for (int round = 0; round < 200; ++round) {
+      for (size_t index = 0; index < 2; ++index) {
+        const auto draw_delay = [&] { return simulator.DrawDuration({}, milliseconds(2)); };
+        simulator.Schedule(draw_delay(),
+                           [&, index] { nodes[index]->messenger.CloseIdleLinks(kControlShard); });
+        for (int count = 0; count < 2 && simulator.random()() % 5 == 0; ++count) {
+          simulator.Schedule(draw_delay(), [&, index] {
+            std::vector<std::string>& expected = expected_events[1 - index];
+            nodes[index]->Send(2 - index, expected.emplace_back(std::to_string(expected.size())));
+          });
+        }
+      }
+      simulator.RunFor(seconds(1));
+    }
+    ASSERT_EQ(first.events, expected_events[0]) << seed;
+    ASSERT_EQ(second.events, expected_events[1]) << seed;
+  }
+}
+
 TEST(TransportTest, RefusedConnectionAndUnknownAddressAreFailures) {
   Simulator simulator(1);
   TestNode first(simulator, 1);
