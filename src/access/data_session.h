@@ -241,8 +241,9 @@ inline std::string MakeMapCounterKey(uint32_t id) { return "counter/" + std::to_
 // What a DataClient has seen acknowledged. A restarted leaf detects a stale disk by comparing its
 // log with the positions that the clients of the aggregators have.
 struct CommitEvidence {
-  uint64_t timestamp = 0;              // No commit of the client is above it.
-  std::vector<LogPosition> positions;  // By partition. Missing ones are zero.
+  uint64_t timestamp = 0;  // No commit of the client is above it.
+  // By ascending partition. Missing ones are zero.
+  std::vector<std::pair<PartitionId, LogPosition>> positions;
 };
 
 // One aggregator thread's access to all partitions. Calls that wait must be made on a fiber.

@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "base/bytes.h"
+#include "base/cluster_version.h"
 
 namespace twinleaf::jobs {
 namespace {
@@ -28,9 +29,16 @@ TaskMessage::Report MakeLostAttemptReport() {
   return MakeFinalReport(MakeError(errors::kLostAttempt, "the task or its result was lost"));
 }
 
-void EncodeEvidence(const access::CommitEvidence& evidence, TaskMessage::Report& report) {
+void EncodeEvidence(const access::CommitEvidence& evidence, ClusterVersion version,
+                    TaskMessage::Report& report) {
   report.set_commit_timestamp(evidence.timestamp);
-  for (const LogPosition& position : evidence.positions) {
+  for (const auto& [id, position] : evidence.positions) {
+    if (version >= cluster_version::kPeakLoad) {
+      report.add_partition_ids(id);
+    } else {
+      report.mutable_epochs()->Resize(static_cast<int>(id), 0);
+      report.mutable_lsns()->Resize(static_cast<int>(id), 0);
+    }
     report.add_epochs(position.epoch);
     report.add_lsns(position.lsn);
   }
@@ -39,7 +47,8 @@ void EncodeEvidence(const access::CommitEvidence& evidence, TaskMessage::Report&
 access::CommitEvidence DecodeEvidence(const TaskMessage::Report& report) {
   access::CommitEvidence evidence{.timestamp = report.commit_timestamp()};
   for (int i = 0; i < std::min(report.epochs_size(), report.lsns_size()); ++i) {
-    evidence.positions.push_back({report.epochs(i), report.lsns(i)});
+    const PartitionId id = i < report.partition_ids_size() ? report.partition_ids(i) : i;
+    evidence.positions.emplace_back(id, LogPosition{report.epochs(i), report.lsns(i)});
   }
   return evidence;
 }
@@ -182,7 +191,7 @@ void TaskService::SendReport(rpc::Endpoint receiver, uint64_t attempt_id,
   TaskMessage message;
   message.set_attempt_id(attempt_id);
   if (progress != nullptr) report.set_progress(progress->SerializeAsString());
-  EncodeEvidence(data_client_->GetCommitEvidence(), report);
+  EncodeEvidence(data_client_->GetCommitEvidence(), transport_->GetClusterVersion(), report);
   *message.mutable_report() = std::move(report);
   transport_->SendProtobuf(receiver, rpc::Service::kTask, message);
 }

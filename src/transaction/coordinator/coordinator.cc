@@ -54,13 +54,18 @@ class RoutingCoordinator final : public Coordinator {
   uint64_t ReadClock() override { return router_.clock().CreateTimestamp(); }
 
   access::CommitEvidence GetCommitEvidence() override {
-    return {router_.clock().latest(), router_.acknowledgements().positions()};
+    access::CommitEvidence evidence{.timestamp = router_.clock().latest()};
+    const std::vector<LogPosition>& positions = router_.acknowledgements().positions();
+    for (PartitionId id = 0; id < positions.size(); ++id) {
+      if (positions[id] != LogPosition{}) evidence.positions.emplace_back(id, positions[id]);
+    }
+    return evidence;
   }
 
   void ObserveCommitEvidence(const access::CommitEvidence& evidence) override {
     router_.clock().ObserveTimestamp(std::min(evidence.timestamp, kMaxTimestamp));
-    for (PartitionId id = 0; id < evidence.positions.size(); ++id) {
-      router_.acknowledgements().RecordPosition(id, evidence.positions[id]);
+    for (const auto& [id, position] : evidence.positions) {
+      if (id < router_.partition_count()) router_.acknowledgements().RecordPosition(id, position);
     }
   }
 
