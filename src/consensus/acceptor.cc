@@ -12,7 +12,8 @@ Acceptor::Acceptor(const io::Environment& environment, rpc::Transport* transport
     : environment_(environment),
       transport_(transport),
       state_(std::make_shared<AcceptorState>(std::move(state))),
-      writer_(environment, std::move(path), [this] { return state_; }),
+      writer_(environment, std::move(path),
+              [this] { return StateFileWriter::MakeSerializer(state_); }),
       durable_term_(state_->accepted().term()),
       durable_index_(state_->accepted().index()) {}
 

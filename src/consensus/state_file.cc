@@ -28,14 +28,6 @@ struct PartStream final : google::protobuf::io::CopyingOutputStream {
   Status status;
 };
 
-Status SerializeInParts(const google::protobuf::MessageLite& message, io::PartWriter write_part) {
-  PartStream parts(write_part);
-  google::protobuf::io::CopyingOutputStreamAdaptor output(&parts, kPartSize);
-  if (message.SerializeToZeroCopyStream(&output) && output.Flush()) return OkStatus();
-  parts.status.Update(MakeError(errors::kInternal, "cannot serialize a {}", message.GetTypeName()));
-  return parts.status;
-}
-
 StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
   StatusOr<std::string> contents = io::ReadCheckedFile(disk, path, kFormatVersion);
   if (!HasErrorCode(contents.status(), errors::kUnsupported)) return contents;
@@ -44,6 +36,14 @@ StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
 }
 
 }  // namespace
+
+Status SerializeInParts(const google::protobuf::MessageLite& message, io::PartWriter write_part) {
+  PartStream parts(write_part);
+  google::protobuf::io::CopyingOutputStreamAdaptor output(&parts, kPartSize);
+  if (message.SerializeToZeroCopyStream(&output) && output.Flush()) return OkStatus();
+  parts.status.Update(MakeError(errors::kInternal, "cannot serialize a {}", message.GetTypeName()));
+  return parts.status;
+}
 
 Status WriteStateFile(io::Disk& disk, const std::string& path,
                       const google::protobuf::MessageLite& message) {
@@ -71,17 +71,26 @@ Status ReadRestorableStateFile(io::Disk& disk, const std::string& path,
   return OkStatus();
 }
 
+StateFileWriter::Serializer StateFileWriter::MakeSerializer(
+    std::shared_ptr<const google::protobuf::MessageLite> message) {
+  return [message = std::move(message)](io::PartWriter write_part) {
+    return SerializeInParts(*message, write_part);
+  };
+}
+
 StateFileWriter::StateFileWriter(const io::Environment& environment, std::string path,
-                                 MessageSource get_message)
-    : environment_(environment), path_(std::move(path)), get_message_(std::move(get_message)) {}
+                                 SerializerSource get_serializer)
+    : environment_(environment),
+      path_(std::move(path)),
+      get_serializer_(std::move(get_serializer)) {}
 
 void StateFileWriter::Write(Task callback) {
   waiting_callbacks_.push_back(std::move(callback));
-  ExchangeUnwrittenMessage(get_message_());
+  ExchangeUnwrittenMessage(get_serializer_());
   if (!is_writing_) StartWrite();
 }
 
-StateFileWriter::MessagePointer StateFileWriter::ExchangeUnwrittenMessage(MessagePointer message) {
+StateFileWriter::Serializer StateFileWriter::ExchangeUnwrittenMessage(Serializer message) {
   const std::lock_guard lock(message_mutex_);
   return std::exchange(unwritten_message_, std::move(message));
 }
@@ -90,9 +99,9 @@ void StateFileWriter::StartWrite() {
   is_writing_ = true;
   environment_.workers->Submit([this, callbacks = std::exchange(waiting_callbacks_, {})]() mutable {
     // It is null if the previous write has already stored it.
-    MessagePointer message = ExchangeUnwrittenMessage(nullptr);
+    Serializer message = ExchangeUnwrittenMessage(nullptr);
     const auto serialize = [&](io::PartWriter write_part) {
-      return SerializeInParts(*std::exchange(message, nullptr), write_part);
+      return std::exchange(message, nullptr)(write_part);
     };
     const Status status = message == nullptr ? OkStatus()
                                              : io::WriteCheckedFile(*environment_.disk, path_,

@@ -29,29 +29,36 @@ Status ReadStateFile(io::Disk& disk, const std::string& path,
 Status ReadRestorableStateFile(io::Disk& disk, const std::string& path,
                                google::protobuf::MessageLite& message);
 
+// Passes the encoding of `message` to `write_part`, without a serialized copy of all of it.
+Status SerializeInParts(const google::protobuf::MessageLite& message, io::PartWriter write_part);
+
 // Keeps a file equal to a message in memory without blocking the loop. Changes that arrive during
 // a write share the next one. A failed write terminates the node.
 class StateFileWriter {
  public:
-  using MessagePointer = std::shared_ptr<const google::protobuf::MessageLite>;
-  using MessageSource = absl::AnyInvocable<MessagePointer()>;
+  // Serializes one version of the message. A worker calls it, so that version must never change.
+  using Serializer = absl::AnyInvocable<Status(io::PartWriter)>;
+  using SerializerSource = absl::AnyInvocable<Serializer()>;
 
-  // `get_message` returns the current message, which a worker reads, so it must never change.
-  StateFileWriter(const io::Environment& environment, std::string path, MessageSource get_message);
+  static Serializer MakeSerializer(std::shared_ptr<const google::protobuf::MessageLite> message);
+
+  // `get_serializer` returns the serializer of the current message.
+  StateFileWriter(const io::Environment& environment, std::string path,
+                  SerializerSource get_serializer);
 
   // Runs `callback`, which may be empty, once the file holds the current state or a later one.
   void Write(Task callback);
 
  private:
-  MessagePointer ExchangeUnwrittenMessage(MessagePointer message);
+  Serializer ExchangeUnwrittenMessage(Serializer message);
   void StartWrite();
 
   io::Environment environment_;
   std::string path_;
-  MessageSource get_message_;
+  SerializerSource get_serializer_;
   // The newest message that no worker has taken. A queued write keeps no older one in memory.
   std::mutex message_mutex_;
-  MessagePointer unwritten_message_;
+  Serializer unwritten_message_;
   bool is_writing_ = false;
   std::vector<Task> waiting_callbacks_;
 };

@@ -1,12 +1,9 @@
 #include "master/map_tracker.h"
 
-#include <google/protobuf/wire_format_lite.h>
-
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
-#include "base/bytes.h"
 #include "base/check.h"
 #include "master/reconciler.h"
 
@@ -104,14 +101,8 @@ std::string MapTracker::EncodeOtherFields(bool includes_catalog_entries) {
 }
 
 bool MapTracker::RefreshPartition(PartitionId id) {
-  using WireFormat = google::protobuf::internal::WireFormatLite;
-  const topology::Partition& partition = state_->partitions(static_cast<int>(id));
   encoding_buffer_.clear();
-  ByteWriter writer(&encoding_buffer_);
-  writer.WriteVarint(WireFormat::MakeTag(topology::ClusterState::kPartitionsFieldNumber,
-                                         WireFormat::WIRETYPE_LENGTH_DELIMITED));
-  writer.WriteVarint(partition.ByteSizeLong());
-  partition.AppendToString(&encoding_buffer_);
+  AppendPartitionField(state_->partitions(static_cast<int>(id)), &encoding_buffer_);
   if (encoding_buffer_ == encoded_partitions_[id]) return false;
   encoded_partitions_[id] = encoding_buffer_;
   return true;

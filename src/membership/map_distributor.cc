@@ -52,6 +52,14 @@ bool DecompressUpdate(MapUpdate& update) {
   return bytes && update.ParseFromString(*bytes);
 }
 
+// The fields of a Protobuf message can be in any order.
+consensus::StateFileWriter::Serializer MakeMapSerializer(topology::ClusterMapPointer map) {
+  return [map = std::move(map)](io::PartWriter write_part) {
+    TL_RETURN_IF_ERROR(consensus::SerializeInParts(map->OmitPartitions()->state(), write_part));
+    return map->partition_table().Serialize(write_part);
+  };
+}
+
 }  // namespace
 
 MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transport* transport,
@@ -66,9 +74,11 @@ MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transpor
       fetch_timer_(environment.loop),
       save_timer_(environment.loop),
       identity_writer_(environment, files.identity_path,
-                       [this] { return std::make_shared<NodeIdentity>(identity_); }),
-      map_writer_(environment, files.map_path,
-                  [this] { return std::shared_ptr<const ClusterState>(map_, &map_->state()); }) {}
+                       [this] {
+                         return consensus::StateFileWriter::MakeSerializer(
+                             std::make_shared<NodeIdentity>(identity_));
+                       }),
+      map_writer_(environment, files.map_path, [this] { return MakeMapSerializer(map_); }) {}
 
 void MapDistributor::Publish(const ClusterState& state, std::span<const PartitionId> changed_ids) {
   if (state.version() <= map_->version() || !RequireSameHistory(state)) return;

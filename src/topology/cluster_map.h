@@ -50,6 +50,11 @@ class ClusterMap {
   static StatusOr<std::shared_ptr<const ClusterMap>> CreateFromDelta(
       const std::shared_ptr<const ClusterMap>& base, const MapDelta& delta);
 
+  // Returns this version without its partitions, which partition_table() serializes faster.
+  std::shared_ptr<const ClusterMap> OmitPartitions() const;
+
+  // As SumLossEpochs(), in constant time.
+  uint64_t loss_epoch_sum() const { return loss_epoch_sum_; }
   const PartitionTable& partition_table() const { return partitions_; }
   const ClusterState& state() const { return state_; }
   uint64_t version() const { return state_.version(); }
@@ -83,6 +88,10 @@ class ClusterMap {
   template <typename Message>
   using SharedMessages = std::shared_ptr<const std::vector<std::shared_ptr<const Message>>>;
 
+  // Returns the successor by `delta`, without any partitions.
+  std::shared_ptr<ClusterMap> ApplyOtherChanges(const MapDelta& delta) const;
+
+  uint64_t loss_epoch_sum_ = 0;
   // These own the messages to which the same fields of `state_` point.
   SharedMessages<Node> nodes_;
   PartitionTable partitions_;

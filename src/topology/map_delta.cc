@@ -184,6 +184,7 @@ MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target,
 }
 
 ClusterMap::ClusterMap(ClusterState state) : state_(std::move(state)) {
+  loss_epoch_sum_ = SumLossEpochs(state_);
   nodes_ = ShareMessages(state_.nodes());
   events_ = ShareMessages(state_.events());
   if (state_.has_catalog()) catalog_.reset(&state_.catalog());
@@ -201,29 +202,40 @@ ClusterMap::~ClusterMap() {
   state_.unsafe_arena_release_catalog();
 }
 
-StatusOr<ClusterMapPointer> ClusterMap::CreateFromDelta(const ClusterMapPointer& base,
-                                                        const MapDelta& delta) {
-  TL_RETURN_IF_ERROR(CheckDeltaFits(delta, base->state_));
+std::shared_ptr<ClusterMap> ClusterMap::ApplyOtherChanges(const MapDelta& delta) const {
   const ClusterState& changes = delta.changes();
   auto map = std::make_shared<ClusterMap>(ClusterState());
   ClusterState& state = map->state_;
   CopySmallFields(changes, state);
   *state.mutable_home_leaf_ids() =
-      (changes.home_leaf_ids().empty() ? base->state_ : changes).home_leaf_ids();
-  const ClusterState& removals = delta.changes_removed_nodes() ? changes : base->state_;
+      (changes.home_leaf_ids().empty() ? state_ : changes).home_leaf_ids();
+  const ClusterState& removals = delta.changes_removed_nodes() ? changes : state_;
   *state.mutable_removed_nodes() = removals.removed_nodes();
   *state.mutable_forgotten_node_ids() = removals.forgotten_node_ids();
 
   const bool keeps_nodes = changes.nodes().empty() && delta.deleted_node_ids().empty();
-  map->nodes_ = keeps_nodes ? base->nodes_ : ApplyNodeChanges(delta, *base->nodes_);
+  map->nodes_ = keeps_nodes ? nodes_ : ApplyNodeChanges(delta, *nodes_);
   ReferenceMessages(*map->nodes_, *state.mutable_nodes());
   const bool keeps_events = changes.events().empty() && delta.deleted_event_count() == 0;
-  map->events_ = keeps_events ? base->events_ : ApplyEventChanges(delta, *base->events_);
+  map->events_ = keeps_events ? events_ : ApplyEventChanges(delta, *events_);
   ReferenceMessages(*map->events_, *state.mutable_events());
-  map->catalog_ = ApplyCatalogChanges(delta, base->catalog_);
+  map->catalog_ = ApplyCatalogChanges(delta, catalog_);
   state.unsafe_arena_set_allocated_catalog(const_cast<CatalogState*>(map->catalog_.get()));
+  return map;
+}
 
-  RepeatedPtrField<Partition>& partitions = *state.mutable_partitions();
+ClusterMapPointer ClusterMap::OmitPartitions() const {
+  MapDelta delta;
+  CopySmallFields(state_, *delta.mutable_changes());
+  return ApplyOtherChanges(delta);
+}
+
+StatusOr<ClusterMapPointer> ClusterMap::CreateFromDelta(const ClusterMapPointer& base,
+                                                        const MapDelta& delta) {
+  TL_RETURN_IF_ERROR(CheckDeltaFits(delta, base->state_));
+  std::shared_ptr<ClusterMap> map = base->ApplyOtherChanges(delta);
+  map->loss_epoch_sum_ = base->loss_epoch_sum_;
+  RepeatedPtrField<Partition>& partitions = *map->state_.mutable_partitions();
   partitions.Reserve(base->state_.partitions_size());
   for (const Partition& partition : base->state_.partitions()) {
     partitions.UnsafeArenaAddAllocated(const_cast<Partition*>(&partition));
@@ -231,6 +243,8 @@ StatusOr<ClusterMapPointer> ClusterMap::CreateFromDelta(const ClusterMapPointer&
   PartitionTable::Changes changed_partitions;
   for (const MapDelta::ChangedPartition& changed : delta.partitions()) {
     auto partition = std::make_shared<Partition>(changed.partition());
+    map->loss_epoch_sum_ +=
+        partition->loss_epoch() - partitions[static_cast<int>(changed.id())].loss_epoch();
     partitions.pointer_begin()[changed.id()] = partition.get();
     changed_partitions.emplace_back(changed.id(), std::move(partition));
   }

@@ -411,7 +411,7 @@ void TableLocks::AcceptDefinitions() {
 size_t TableLocks::HashProtectedState(const HeldLock& held) const {
   SqlThread& thread = session_->thread();
   return HashLockedDefinitions(held.lock.resources(), *thread.GetMetadata()->catalog) +
-         topology::SumLossEpochs(thread.control().GetMap()->state());
+         thread.control().GetMap()->loss_epoch_sum();
 }
 
 Status MakeConflictingReadLockError() {

@@ -76,7 +76,7 @@ Status LeafWorker::RunSlice(const TaskSlice& slice, const jobs::Attempt& attempt
       clock.GetMonotonicTime() + std::chrono::milliseconds(slice.duration_milliseconds());
   do {
     TL_RETURN_IF_ERROR(attempt.check_cancellation());
-    const uint64_t sum = topology::SumLossEpochs(resources_.control_client->GetMap()->state());
+    const uint64_t sum = resources_.control_client->GetMap()->loss_epoch_sum();
     if (std::exchange(loss_epoch_sum_, sum) != sum) sequences_.DiscardAllBlocks();
     TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog, GetCatalog());
     const catalog::TablePointer table = catalog->FindTable(slice.table_id());

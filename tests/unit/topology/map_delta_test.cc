@@ -74,6 +74,30 @@ TEST(MapDeltaTest, ReproducesEveryLaterVersion) {
   }
 }
 
+TEST(MapDeltaTest, EachVersionHasItsOwnEncodingAndSumOfLossEpochs) {
+  constexpr int kLargePartitionCount = 200;
+  std::mt19937_64 random(1);
+  ClusterState source = CreateState();
+  while (source.partitions_size() < kLargePartitionCount) source.add_partitions();
+  ClusterMapPointer map = std::make_shared<ClusterMap>(source);
+  for (int round = 0; round < 300; ++round) {
+    EditRandomly(source, random);
+    source.mutable_partitions(static_cast<int>(random() % kLargePartitionCount))
+        ->set_loss_epoch(random() % 9);
+    map = ClusterMap::CreateFromDelta(map, ComputeDelta(map->state(), source)).value();
+    ASSERT_EQ(map->loss_epoch_sum(), SumLossEpochs(source));
+    std::string bytes = map->OmitPartitions()->state().SerializeAsString();
+    const auto append_part = [&bytes](std::string_view part) {
+      bytes += part;
+      return OkStatus();
+    };
+    ASSERT_EQ(map->partition_table().Serialize(append_part), OkStatus());
+    ClusterState parsed;
+    ASSERT_TRUE(parsed.ParseFromString(bytes));
+    ASSERT_TRUE(MessageDifferencer::Equals(parsed, source));
+  }
+}
+
 TEST(MapDeltaTest, VersionsShareTheirUnchangedPartitions) {
   std::mt19937_64 random(1);
   ClusterState source = CreateState();
