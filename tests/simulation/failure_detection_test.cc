@@ -59,6 +59,26 @@ TEST_F(FailureDetectionTest, LeafThatStallsAgainAndAgainStaysDownLongerEachTime)
   ExpectHealthy();
 }
 
+TEST_F(FailureDetectionTest, CopiesThatKeepBeingDroppedAreAdmittedLessOften) {
+  StartCluster({.aggregator_count = 5, .leaf_count = 2});
+  const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+  const SimulatedNode& leaf = cluster_->GetLeaf(0);
+  int admission_count = 0;
+  for (int round = 0; round < 8; ++round) {
+    cluster_->fabric().SetIsolated(leaf.name(), true);
+    cluster_->RunFor(seconds(1));
+    for (const SimulatedNode& node : cluster_->nodes()) {
+      cluster_->fabric().BreakConnections(leaf.name(), node.name());
+    }
+    cluster_->fabric().Heal();
+    cluster_->RunFor(seconds(3));
+    admission_count += FindCopy(GetState().partitions(0), leaf.id())->in_sync() ? 1 : 0;
+  }
+  EXPECT_LE(admission_count, 6);
+  EXPECT_EQ(CountEvents("leaf_degraded"), 0);
+  EXPECT_EQ(cluster_->WaitUntilHealthy(seconds(10)), OkStatus());
+}
+
 TEST_F(FailureDetectionTest, GivesUpLeafThatLosesOnlyLargePackets) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     StartCluster({.seed = seed});

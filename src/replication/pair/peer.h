@@ -9,6 +9,7 @@
 #include <string>
 
 #include "io/environment.h"
+#include "replication/pair/admission_backoff.h"
 #include "replication/pair/partition_message.h"
 #include "rpc/transport.h"
 #include "storage/log/log_writer.h"
@@ -41,6 +42,8 @@ class Peer : public std::enable_shared_from_this<Peer> {
   MonotonicTime lease_expiry() const { return lease_expiry_; }
   // No lease that this shard has granted to the peer lasts beyond this time.
   MonotonicTime grant_expiry() const { return grant_expiry_; }
+
+  AdmissionBackoff& admission_backoff() { return admission_backoff_; }
 
   bool IsUnresponsive() const;
 
@@ -79,6 +82,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   MonotonicTime grant_expiry_ = MonotonicTime::min();
   int silent_tick_count_ = 0;
   std::optional<MonotonicTime> write_stall_start_time_;
+  AdmissionBackoff admission_backoff_;
 
   std::string output_;
   bool has_immediate_output_ = false;

@@ -492,10 +492,12 @@ void Primary::AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* r
       (is_down || stream.IsObstructing() || (stream.is_ingesting() && !copy.in_sync()))) {
     *AddChange(*context_, log_.id(), PartitionChange::DROP_COPY, node_id, request)
          ->mutable_restart_point() = GetPromotionPoint();
+    if (copy.in_sync()) stream.RecordDrop(copy);
     return;
   }
   if (!IsStarted() || is_down || !stream.IsNearlyCaughtUp() || stream.IsObstructing()) return;
   if (copy.in_sync() && copy.boot_id() == stream.peer().boot_id()) return;
+  if (stream.IsAdmissionDelayed()) return;
   stream.SetRequired(true);
   stream.SendBacklog();
   // Once every required log holds a record of this epoch, no restart can forget the copy.

@@ -50,6 +50,19 @@ bool ReplicaStream::IsStalled() const {
   return stalled_tick_count_ >= kUnresponsiveTickCount || is_ingesting_;
 }
 
+void ReplicaStream::RecordDrop(const topology::Copy& copy) {
+  peer_->admission_backoff().RecordDrop(copy.boot_id(), context_->GetTime());
+}
+
+// There is no delay unless the witnesses have every write, and the primary can go on alone.
+bool ReplicaStream::IsAdmissionDelayed() const {
+  if (!peer_->admission_backoff().IsDelayed(peer_->boot_id(), context_->GetTime())) return false;
+  const topology::Partition& partition = context_->GetPartition(log_.id());
+  const topology::Node* leaf = context_->control->GetMap()->FindNode(context_->local.node_id);
+  return !is_required_ && partition.witness_log_epoch() != 0 && !partition.has_witness_log_gap() &&
+         !copy_->is_corrupt && leaf != nullptr && !leaf->is_stopping();
+}
+
 void ReplicaStream::Probe(Epoch primary_epoch, std::optional<LogPosition> unverified_end) {
   if (HasSession() || !std::exchange(may_probe_, false)) return;
   // A repeated probe keeps its session, so that a slow reply still counts.
@@ -153,7 +166,13 @@ bool ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
 
 void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urgency) {
   if (!IsStreaming()) return;
-  if (!is_required_) return context_->catch_up_monitor.CountAppendedRecord(record.batch.size());
+  if (!is_required_) {
+    // A copy that only waits for its admission needs no throttled writes.
+    if (!is_nearly_caught_up_ || !IsAdmissionDelayed()) {
+      context_->catch_up_monitor.CountAppendedRecord(record.batch.size());
+    }
+    return;
+  }
   if (record.position.lsn != next_lsn_) return;
   PartitionMessage section = TakeRecord(record);
   if (urgency == Urgency::kLazy) section.kind = PartitionMessage::Kind::kLazyRecord;

@@ -31,6 +31,11 @@ class ReplicaStream {
   bool is_admission_due() const { return is_admission_due_; }
   void SetAdmissionDue(bool is_due) { is_admission_due_ = is_due; }
 
+  // Call it with each request to drop the in-sync `copy`, which is that of this stream.
+  void RecordDrop(const topology::Copy& copy);
+  // Returns whether the copy has to stay out of the in-sync set, because it has failed repeatedly.
+  bool IsAdmissionDelayed() const;
+
   // The copy has the primary's records up to here durably.
   Lsn acknowledged_lsn() const { return acknowledged_lsn_; }
   MonotonicTime GetLeaseExpiry() const;

@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -31,18 +32,31 @@ class RecordBackfill {
         records_(records),
         commit_(std::move(commit)) {}
 
-  // Compares each log with that of each other witness, unless the last round still runs.
+  // Compares each log with that of each other witness, unless the last round still runs. A log
+  // that was complete is compared only in every tenth round, until it shows a sign of a new gap.
   void StartRound();
 
  private:
+  // What a log was like when no other witness had further records.
+  struct Completion {
+    bool operator==(const Completion&) const = default;
+
+    Epoch log_epoch = 0;
+    uint64_t witness_version = 0;
+    size_t source_count = 0;
+    size_t range_count = 0;
+  };
   struct Job {
     WitnessLogId log_id;
     std::vector<NodeId> source_ids;  // The last one is being read.
     // Later records may be on their way from the primary.
     LogPosition max_position;
     RecordRangeSet source_records;
+    Completion completion;    // As of the job's start.
+    bool is_complete = true;  // The finished sources have answered, and had nothing else.
   };
 
+  bool IsStillComplete(const Job& job) const;
   void StartJobs();
   void QuerySource(std::unique_ptr<Job> job);
   void CommitAndContinue(std::unique_ptr<Job> job);
@@ -56,6 +70,8 @@ class RecordBackfill {
   Committer commit_;
   std::deque<Job> waiting_jobs_;
   int running_job_count_ = 0;
+  uint64_t round_count_ = 0;
+  std::map<PartitionId, Completion> completions_;
   // Those whose witness log this node stores.
   topology::PartitionFilter logged_partitions_;
 };
