@@ -16,8 +16,8 @@ namespace twinleaf::replication {
 class ChecksumPacer {
  public:
   static constexpr double kMinShare = 1.0 / 32;
-  // The initial share, and the limit while the shard serves requests.
-  static constexpr double kBusyShare = 1.0 / 8;
+  static constexpr double kInitialShare = 1.0 / 8;
+  static constexpr double kBusyShare = 1.0 / 4;  // The limit while the shard serves requests.
   // A sync or a step that takes longer shows that the disk is congested.
   static constexpr Duration kMaxSyncDuration = std::chrono::milliseconds(20);
   static constexpr Duration kMaxStepDuration = std::chrono::milliseconds(50);
@@ -41,7 +41,7 @@ class ChecksumPacer {
       share_ *= kGrowthFactor;
     } else if (!is_running) {
       // The next partition follows within a tick or two, and the next check starts afresh.
-      share_ += (kBusyShare - share_) / 8;
+      share_ += (kInitialShare - share_) / 8;
     }
     share_ = std::clamp(share_, kMinShare, is_shard_busy ? kBusyShare : 1);
   }
@@ -50,7 +50,7 @@ class ChecksumPacer {
   static constexpr double kGrowthFactor = 1.25;
   static constexpr Duration kMaxPause = std::chrono::milliseconds(500);
 
-  double share_ = kBusyShare;
+  double share_ = kInitialShare;
   bool has_run_step_ = false;  // These two are about the present tick.
   bool is_congested_ = false;
 };

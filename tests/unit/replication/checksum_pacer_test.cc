@@ -25,7 +25,7 @@ class ChecksumPacerTest : public testing::Test {
 TEST_F(ChecksumPacerTest, OnlyAnIdleShardReachesFullSpeed) {
   EXPECT_EQ(RunTicks(0, /*is_shard_busy=*/false), 7 * kStepDuration);
   EXPECT_EQ(RunTicks(10, /*is_shard_busy=*/false), Duration::zero());
-  EXPECT_EQ(RunTicks(10, /*is_shard_busy=*/true), 7 * kStepDuration);
+  EXPECT_EQ(RunTicks(10, /*is_shard_busy=*/true), 3 * kStepDuration);
 }
 
 TEST_F(ChecksumPacerTest, SlowSyncsOrReadsLengthenThePausesUntilTheDiskRecovers) {
