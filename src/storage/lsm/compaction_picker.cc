@@ -6,11 +6,16 @@
 #include <array>
 #include <functional>
 
+#include "storage/lsm/kept_slices.h"
+
 namespace twinleaf::storage {
 namespace {
 
 constexpr uint64_t kLevelSizeRatio = 8;
 constexpr uint64_t kTablesPerLevel = 16;
+// Gives the least size of the parts of a level that a merge keeps. Smaller parts would save more
+// writes, and cost more files.
+constexpr uint64_t kMaxKeptSlicesPerLevel = 512;
 // A table is rewritten when this much of it, or a quarter, belongs to no slice.
 constexpr uint64_t kMaxDeadSize = 1 << 20;
 
@@ -126,11 +131,15 @@ class Picker {
  private:
   // A deletion weighs as much as the row that it will free.
   double GetWeight(std::span<const TableSlice> slices) const {
-    uint64_t weight = 0;
+    double weight = 0;
     for (const TableSlice& slice : slices) {
-      weight += slice.size + slice.table->statistics().deletion_count * mean_row_size_;
+      const Table& table = *slice.table;
+      const uint64_t table_weight =
+          table.GetSize() + table.statistics().deletion_count * mean_row_size_;
+      weight += static_cast<double>(table_weight) / static_cast<double>(table.GetSize()) *
+                static_cast<double>(slice.size);
     }
-    return static_cast<double>(weight);
+    return weight;
   }
 
   bool HasDeadSpace(const TableSlice& slice) const {
@@ -266,6 +275,13 @@ class Picker {
                          !HasDenseDeletions(*candidate.slice);
     if (first < end) compaction.inputs.push_back(MakeRun(slices.subspan(first, end - first)));
     compaction.frees_space = CanAnyFreeSpace(compaction.inputs);
+    if (first < end && !is_partial && candidate.input_level != candidate.output_level) {
+      const uint64_t min_size = std::clamp(level_size / kMaxKeptSlicesPerLevel,
+                                           compaction.table_size / 32, compaction.table_size / 8);
+      compaction.kept_slices =
+          SelectKeptSlices(compaction.inputs, min_size,
+                           [this](const TableSlice& slice) { return !CanFreeSpace(slice); });
+    }
     return compaction;
   }
 

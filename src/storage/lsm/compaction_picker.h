@@ -26,6 +26,7 @@ struct Compaction {
   LevelMask used_levels;
   size_t output_level = 0;
   std::vector<TableRun> inputs;  // The newest first.
+  TableRun kept_slices;          // The parts of the last input that join the output as they are.
   bool is_move = false;          // The only input can be the output.
   bool frees_space = false;      // An input has many deletions or much removed data.
   uint64_t table_size = 0;

@@ -97,6 +97,7 @@ bool Compactor::RunCompaction() {
   uint64_t merged_size = 0;
   if (!compaction->is_move) {
     for (const TableRun& input : compaction->inputs) merged_size += SumSliceSizes(input.slices());
+    merged_size -= SumSliceSizes(compaction->kept_slices.slices());
   }
   const Status status = editor_.EndCompaction(
       compaction, compaction->is_move ? compaction->inputs.front() : MergeInputs(*compaction));
@@ -122,8 +123,12 @@ bool Compactor::RunCompaction() {
 }
 
 StatusOr<TableRun> Compactor::MergeInputs(const Compaction& compaction) {
+  std::span<const TableSlice> kept_slices = compaction.kept_slices.slices();
+  std::vector<TableRun> merged_inputs = compaction.inputs;
+  for (const TableSlice& slice : kept_slices) merged_inputs.back().RemoveRange(slice.range);
   EntryMerger merger(ScanDirection::kForward);
-  for (const TableRun& input : compaction.inputs) {
+  for (const TableRun& input : merged_inputs) {
+    if (input.empty()) continue;
     merger.AddSource(
         CreateTableSource(input, {.bounds = input.GetBounds(), .fills_index_cache = false}));
   }
@@ -152,6 +157,11 @@ StatusOr<TableRun> Compactor::MergeInputs(const Compaction& compaction) {
       lower_slices = lower_slices.subspan(kMaxOverlappedSliceCount);
       TL_RETURN_IF_ERROR(writer.FinishTable());
     }
+    // No new table may span a kept slice.
+    for (; !kept_slices.empty() && kept_slices.front().range.begin <= entry->key;
+         kept_slices = kept_slices.subspan(1)) {
+      TL_RETURN_IF_ERROR(writer.FinishTable());
+    }
     if (!entry->is_deletion || MayHaveEntry(lower_runs, entry->key)) {
       TL_RETURN_IF_ERROR(writer.AddEntry(*entry));
     }
@@ -168,6 +178,7 @@ StatusOr<TableRun> Compactor::MergeInputs(const Compaction& compaction) {
   TL_RETURN_IF_ERROR(merger.status());
   TL_ASSIGN_OR_RETURN(TableRun output, writer.FinishRun());
   output.PreloadBlocks(is_last_level ? FilterUse::kOptional : FilterUse::kRequired);
+  for (const TableSlice& slice : compaction.kept_slices.slices()) output.AddSlice(slice);
   return output;
 }
 

@@ -42,6 +42,10 @@ class TableDirectory {
   // Returns the free bytes of the disk beyond the reserve and the claims. Blocks.
   StatusOr<uint64_t> GetUnreservedSize() const;
 
+  // The bytes that have been written to tables since the start.
+  void AddWrittenSize(uint64_t size) { written_size_ += size; }
+  uint64_t written_size() const { return written_size_; }
+
   io::TableDisk& disk() const { return disk_; }
   uint64_t reserved_size() const { return reserved_size_; }
   const ClaimedDiskSize& claimed_size() const { return claimed_size_; }
@@ -54,6 +58,7 @@ class TableDirectory {
   const uint64_t reserved_size_;
   const ClaimedDiskSize claimed_size_;
   std::atomic<uint64_t> last_number_ = 0;
+  std::atomic<uint64_t> written_size_ = 0;
   io::ThreadPool deletion_thread_{1, "table-deletion"};
 };
 

@@ -201,6 +201,7 @@ Status TableWriter::WriteBytes(std::string_view bytes) {
     TL_ASSIGN_OR_RETURN(file_, directory_.disk().CreateImmutableFile(path_));
   }
   written_size_ += bytes.size();
+  directory_.AddWrittenSize(bytes.size());
   return file_->Append(bytes);
 }
 

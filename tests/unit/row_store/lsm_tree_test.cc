@@ -409,6 +409,25 @@ TEST_F(LsmTreeTest, OversizedLevelIsCompactedBeforeAFullLevel0) {
             kLastLevel);
 }
 
+TEST_F(LsmTreeTest, MergesKeepTheOlderRowsOfIndexesWithAscendingKeys) {
+  ASSERT_EQ(OpenTree(disk, /*reserved_size=*/0, /*memtable_size=*/256 << 10), OkStatus());
+  std::string value(200, 0);
+  for (int id = 0; id < 10'000; ++id) {
+    for (int index = 0; index < 6; ++index) {
+      std::ranges::generate(value, std::ref(random));
+      const std::string key = EncodeStoreKey(index / 2, fmt::format("idx{}{:05}", index, id));
+      tree->PutRow(key, expected[key] = value);
+    }
+    if (id % 200 != 199) continue;
+    Flush();
+    ASSERT_TRUE(
+        loop.RunUntil([&] { return tree->compactor().level0_run_count() < kLevel0TriggerCount; }));
+  }
+  EXPECT_LT(tree->directory().written_size(), 3 * tree->stored_size());
+  ASSERT_EQ(Reopen(), OkStatus());
+  EXPECT_TRUE(ReadAllRows(tree->GetLatestReader()).value() == expected);
+}
+
 TEST_F(LsmTreeTest, DeletedRowsAndTheirDeletionsLeaveTheDisk) {
   PutRows(15'000);
   Flush();
@@ -460,6 +479,8 @@ TEST_F(LsmTreeTest, ConcurrentFibersReadEvictedFilesWithoutBlocking) {
 // disk fails and the power is lost.
 class LsmTreeModelTest : public LsmTreeTest {
  protected:
+  static constexpr int kLocalWriteSeed = 3;  // From this one on, writes have adjacent keys.
+
   struct Snapshot {
     TreeReader reader;
     Rows expected;
@@ -469,6 +490,16 @@ class LsmTreeModelTest : public LsmTreeTest {
     scan_thread = {};
     snapshots.clear();
     LsmTreeTest::TearDown();
+  }
+
+  // Merges then find segments that they can keep.
+  void PutAdjacentRows(int count) {
+    if (random() % 50 == 0 || adjacent_key_prefix.empty())
+      adjacent_key_prefix = DrawKey().substr(0, 10);
+    for (; count > 0; --count) {
+      const std::string key = adjacent_key_prefix + DrawKey().substr(10);
+      tree->PutRow(key, expected[key] = DrawValue());
+    }
   }
 
   void EraseExpectedRange(const KeyRange& range) {
@@ -598,7 +629,7 @@ class LsmTreeModelTest : public LsmTreeTest {
     if (must_crash || action >= 1998) {
       Crash();
     } else if (action < 600) {
-      PutRows(20);
+      GetParam() < kLocalWriteSeed ? PutRows(20) : PutAdjacentRows(20);
     } else if (action < 900) {
       const std::string key = DrawKey();
       tree->DeleteRow(key);
@@ -630,6 +661,7 @@ class LsmTreeModelTest : public LsmTreeTest {
   }
 
   const std::string hot_key = DrawKey();
+  std::string adjacent_key_prefix;
   std::deque<Rows> durable_candidates{1};
   std::vector<std::shared_ptr<const Snapshot>> snapshots;
   std::jthread scan_thread;
@@ -646,7 +678,7 @@ TEST_P(LsmTreeModelTest, AgreesWithOrderedMaps) {
   EXPECT_TRUE(loop.RunUntil([&] { return ListTables().empty(); }));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LsmTreeModelTest, testing::Range(0, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, LsmTreeModelTest, testing::Range(0, 5));
 
 }  // namespace
 }  // namespace twinleaf::storage
