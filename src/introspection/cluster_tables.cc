@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "ddl/jobs/job.h"
@@ -33,14 +34,19 @@ std::string_view GetNodeState(const ClusterStatus& status, const Node& node) {
   return node.is_stopping() ? "stopping" : "online";
 }
 
+// Returns NULL if the node has no report.
+template <typename Report, typename Projection>
+Cell GetReportField(const std::map<NodeId, Report>& reports, NodeId id, Projection projection) {
+  const auto found = reports.find(id);
+  return found == reports.end() ? Cell(std::nullopt) : std::invoke(projection, found->second);
+}
+
 Cell GetMapVersion(const ClusterStatus& status, const Node& node) {
-  const auto found = status.map_versions.find(node.id());
-  return found == status.map_versions.end() ? Cell(std::nullopt) : found->second;
+  return GetReportField(status.map_versions, node.id(), std::identity());
 }
 
 Cell GetClusterVersion(const ClusterStatus& status, const Node& node) {
-  const auto found = status.cluster_versions.find(node.id());
-  return found == status.cluster_versions.end() ? Cell(std::nullopt) : found->second;
+  return GetReportField(status.cluster_versions, node.id(), std::identity());
 }
 
 // These two are NULL for a node that last ran a release before 0.4.0.
@@ -72,6 +78,12 @@ void GenerateLeaves(MetadataSource& source, RowWriter& writer) {
     uint32_t stale = 0;
   };
   const ClusterStatus& status = source.GetClusterStatus();
+  std::map<NodeId, uint64_t> request_rates;
+  for (const topology::PartitionStatus& partition : status.partitions) {
+    for (const auto& [node_id, copy] : partition.copies) {
+      if (copy.has_requests_per_second()) request_rates[node_id] += copy.requests_per_second();
+    }
+  }
   std::map<NodeId, CopyCounts> counts;
   for (const topology::Partition& partition : status.map->state().partitions()) {
     for (const topology::Copy& copy : partition.copies()) {
@@ -83,12 +95,17 @@ void GenerateLeaves(MetadataSource& source, RowWriter& writer) {
   }
   for (const Node* leaf : topology::GetLeavesByName(status.map->state())) {
     const CopyCounts& count = counts[leaf->id()];
-    writer.AddRow({leaf->name(), leaf->address(), GetNodeState(status, *leaf),
-                   absl::AsciiStrToLower(Node::Assignment_Name(leaf->assignment())),
-                   GetNodeName(*status.map, leaf->partner_id()), leaf->failure_domain(),
-                   count.primary, count.replica, count.stale, FormatIsVoter(*status.map, *leaf),
-                   GetMapVersion(status, *leaf), GetClockOffset(status, *leaf), GetRelease(*leaf),
-                   GetClusterVersion(status, *leaf), GetMaxClusterVersion(*leaf)});
+    writer.AddRow(
+        {leaf->name(), leaf->address(), GetNodeState(status, *leaf),
+         absl::AsciiStrToLower(Node::Assignment_Name(leaf->assignment())),
+         GetNodeName(*status.map, leaf->partner_id()), leaf->failure_domain(), count.primary,
+         count.replica, count.stale, FormatIsVoter(*status.map, *leaf),
+         GetMapVersion(status, *leaf), GetClockOffset(status, *leaf), GetRelease(*leaf),
+         GetClusterVersion(status, *leaf), GetMaxClusterVersion(*leaf),
+         GetReportField(status.disk_usages, leaf->id(), &topology::DiskUsage::stored_bytes),
+         GetReportField(request_rates, leaf->id(), std::identity()),
+         GetReportField(status.health_reports, leaf->id(), &topology::NodeHealth::cpu_percent),
+         GetReportField(status.disk_usages, leaf->id(), &topology::DiskUsage::free_bytes)});
   }
 }
 
@@ -136,15 +153,18 @@ void GeneratePartitions(MetadataSource& source, RowWriter& writer) {
       if (replica == nullptr || (copy.in_sync() && !replica->in_sync())) replica = &copy;
     }
     const auto primary_report = report.copies.find(partition.primary_node_id());
+    const bool has_primary_report = primary_report != report.copies.end();
+    const topology::CopyStatus& primary =
+        has_primary_report ? primary_report->second : topology::CopyStatus::default_instance();
     uint64_t copied_bytes = 0;
     for (const auto& [node_id, copy] : report.copies) copied_bytes += copy.copied_bytes();
     writer.AddRow({id, GetPartitionState(report),
                    GetNodeName(*status.map, partition.primary_node_id()),
                    GetNodeName(*status.map, replica == nullptr ? 0 : replica->node_id()),
                    FormatBoolean(replica != nullptr && replica->in_sync()), partition.epoch(),
-                   primary_report == report.copies.end() ? Cell(std::nullopt)
-                                                         : primary_report->second.committed_lsn(),
-                   copied_bytes});
+                   NullUnless(has_primary_report, primary.committed_lsn()), copied_bytes,
+                   NullUnless(primary.has_data_bytes(), primary.data_bytes()),
+                   NullUnless(primary.has_requests_per_second(), primary.requests_per_second())});
   }
 }
 
@@ -259,7 +279,8 @@ constexpr VirtualTable kClusterTables[] = {
     {"LEAVES",
      "NAME ADDRESS STATE ASSIGNMENT PARTNER FAILURE_DOMAIN PRIMARY_COUNT:int REPLICA_COUNT:int "
      "STALE_COPY_COUNT:int IS_VOTER MAP_VERSION:int CLOCK_OFFSET_MICROSECONDS:signed "
-     "RELEASE_VERSION CLUSTER_VERSION:int MAX_CLUSTER_VERSION:int",
+     "RELEASE_VERSION CLUSTER_VERSION:int MAX_CLUSTER_VERSION:int DATA_BYTES:int "
+     "REQUESTS_PER_SECOND:int CPU_PERCENT:int FREE_DISK_BYTES:int",
      GenerateLeaves},
     {"AGGREGATORS",
      "NAME ADDRESS MYSQL_ADDRESS STATE ROLE FAILURE_DOMAIN IS_VOTER MAP_VERSION:int "
@@ -272,7 +293,7 @@ constexpr VirtualTable kClusterTables[] = {
      GenerateFailureDomains},
     {"CLUSTER_PARTITIONS",
      "PARTITION_ID:int STATE PRIMARY_LEAF REPLICA_LEAF IS_REPLICA_IN_SYNC EPOCH:int "
-     "COMMITTED_LSN:int COPIED_BYTES:int",
+     "COMMITTED_LSN:int COPIED_BYTES:int DATA_BYTES:int REQUESTS_PER_SECOND:int",
      GeneratePartitions},
     {"CLUSTER_EVENTS", "EVENT_TIME:time MAP_VERSION:int KIND NODE DETAIL", GenerateEvents},
     {"DATA_LOSS",

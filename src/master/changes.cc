@@ -258,6 +258,39 @@ Status RestoreRedundancy(MapEditor& editor) {
                    unrestored->name());
 }
 
+Status MovePartition(MapEditor& editor, const topology::PartitionMoveChange& change) {
+  ClusterState& state = editor.state();
+  if (std::cmp_greater_equal(change.partition_id(), state.partitions_size())) {
+    return MakeError(errors::kInvalidArgument,
+                     "the cluster has no partition {}; the last one is {}", change.partition_id(),
+                     state.partitions_size() - 1);
+  }
+  const Node* leaf = FindNamedNode(state, change.leaf(), /*prefers_replaced=*/false);
+  if (leaf == nullptr || leaf->role() != Node::LEAF) {
+    return MakeError(errors::kInvalidArgument, "no leaf has the name or address '{}'",
+                     change.leaf());
+  }
+  const Node* partner = FindNode(state, leaf->partner_id());
+  if (partner == nullptr || state.home_leaf_ids().empty()) {
+    return MakeError(errors::kInvalidArgument, "leaf '{}' has no partner", leaf->name());
+  }
+  const auto id = static_cast<PartitionId>(change.partition_id());
+  const NodeId home_id = state.home_leaf_ids(static_cast<int>(id));
+  if (home_id == leaf->id()) return OkStatus();
+  for (const Node* member : {leaf, partner}) {
+    if (member->assignment() == Node::MEMBER && !member->is_down() && !member->is_stopping())
+      continue;
+    return MakeError(
+        errors::kInvalidArgument,
+        "leaf '{}' is down, stopping or detached, so its pair cannot take partition {}",
+        member->name(), id);
+  }
+  const topology::PartitionMove move{id, home_id, leaf->id()};
+  editor.ApplyMoves({&move, 1});
+  editor.AddEvent("move_started", leaf->name(), fmt::format("partition {}", id));
+  return OkStatus();
+}
+
 // The kind and the description of an event.
 using EventText = std::pair<std::string_view, std::string_view>;
 
@@ -343,6 +376,8 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
       ArrangePairs(editor, /*are_joins_paused=*/true);
       if (!state.home_leaf_ids().empty()) Rebalance(editor);
       return OkStatus();
+    case topology::MapChange::kPartitionMove:
+      return MovePartition(editor, change.partition_move());
     case topology::MapChange::kRestoreRedundancy:
       return RestoreRedundancy(editor);
     case topology::MapChange::kSettings:

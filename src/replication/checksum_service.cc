@@ -111,9 +111,9 @@ void ChecksumService::RecordArchiveResult(const Job& job, const Status& status,
   }
 }
 
-void ChecksumService::HandleTick(uint64_t request_count) {
-  constexpr uint64_t kBusyRequestsPerTick = 50;
-  pacer_.HandleTick(!jobs_.empty(), request_count >= kBusyRequestsPerTick);
+void ChecksumService::HandleTick(uint64_t requests_per_second) {
+  constexpr uint64_t kBusyRequestsPerSecond = 500;
+  pacer_.HandleTick(!jobs_.empty(), requests_per_second >= kBusyRequestsPerSecond);
 }
 
 void ChecksumService::RunNextStep() {

@@ -32,8 +32,8 @@ class ChecksumService {
   void RefuseRequest(const topology::ChecksumRequest& request, std::string_view reason);
 
   void RecordLogSync(Duration duration) { pacer_.RecordLogSync(duration); }
-  // `request_count` is about the number of requests that the shard serves in a tick.
-  void HandleTick(uint64_t request_count);
+  // `requests_per_second` is the shard's load.
+  void HandleTick(uint64_t requests_per_second);
 
  private:
   struct Job;

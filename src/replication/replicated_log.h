@@ -62,6 +62,9 @@ class PrimaryObserver {
   // waits for its end.
   virtual bool HasLargeCommit(PartitionId /*partition*/) { return false; }
 
+  // Returns the requests that the partition has served since it was started.
+  virtual uint64_t GetRequestCount(PartitionId /*partition*/) const { return 0; }
+
   // A planned move begins. The observer lets its transactions end, however long that takes, and
   // then calls `drained` and appends nothing more. HandlePrimaryStopped() follows, unless
   // CancelDrain() succeeds. Either drops a pending `drained`.

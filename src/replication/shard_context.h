@@ -16,6 +16,7 @@
 #include "replication/pair/peer.h"
 #include "replication/partition_log.h"
 #include "replication/replicated_log.h"
+#include "replication/request_rate.h"
 #include "replication/restart/aggregator_poller.h"
 #include "replication/witness/witness_client.h"
 #include "storage/log/log_writer.h"
@@ -132,8 +133,7 @@ struct CopyState {
   // The last snapshot consisted of segments, which were damaged or did not fit on the disk. Rows
   // take less space if the segments have many overwritten or deleted ones.
   bool prefers_row_snapshot = false;
-  // The lease checks of the primary, one or two for each request. It decays within seconds.
-  uint64_t recent_request_count = 0;
+  RequestRate request_rate;  // Of PrimaryObserver::GetRequestCount().
 };
 
 inline rpc::Endpoint GetEndpoint(const topology::Copy& copy) {

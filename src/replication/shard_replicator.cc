@@ -356,13 +356,15 @@ void ShardReplicator::HandleTick() {
   context_.catch_up_monitor.HandleTick();
   peers_.HandleTick();
   witnesses_.HandleTick();
-  uint64_t recent_request_count = 0;
+  const MonotonicTime now = context_.GetTime();
+  uint64_t requests_per_second = 0;
   for (auto& [id, copy] : copies_) {
-    if (!copy.primary) continue;
-    copy.primary->HandleTick();
-    recent_request_count += copy.state.recent_request_count;
+    if (copy.primary) copy.primary->HandleTick();
+    copy.state.request_rate.AddSample(copy.primary ? context_.observer->GetRequestCount(id) : 0,
+                                      now);
+    requests_per_second += copy.state.request_rate.GetPerSecond();
   }
-  checksums_.HandleTick(recent_request_count / kRequestDecayTickCount);
+  checksums_.HandleTick(requests_per_second);
   last_request_.clear();
   Advance();
   ForgetRepairedLoss();
@@ -637,6 +639,8 @@ void ShardReplicator::FillStatus(topology::NodeStatus& status) const {
     entry->set_partition_id(id);
     entry->set_epoch(context_.GetPartition(id).epoch());
     entry->set_committed_lsn(copy.state.log.committed().lsn);
+    entry->set_requests_per_second(copy.state.request_rate.GetPerSecond());
+    if (const auto size = context_.store->GetPartitionSize(id)) entry->set_data_bytes(*size);
     if (copy.primary && copy.primary->IsStarted() && !copy.primary->is_blocked()) {
       entry->set_state(topology::CopyStatus::SERVING);
     } else if (!copy.state.is_corrupt) {

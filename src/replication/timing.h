@@ -2,7 +2,6 @@
 #define TWINLEAF_REPLICATION_TIMING_H_
 
 #include <chrono>
-#include <cstdint>
 
 #include "base/time.h"
 
@@ -12,9 +11,6 @@ namespace twinleaf::replication {
 
 // The period of heartbeats, retries and progress reports.
 inline constexpr Duration kTickPeriod = std::chrono::milliseconds(100);
-
-// CopyState::recent_request_count is about the number of requests in this many ticks.
-inline constexpr uint64_t kRequestDecayTickCount = 64;
 
 // The holder counts a lease from the time of its request, the grantor from the request's arrival.
 inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(500);

@@ -297,6 +297,7 @@ struct ClusterStatement {
     kAttachLeaf,
     kRemoveAggregator,  // With `nodes`.
     kRebalancePartitions,
+    kMovePartition,  // With `partition_id` and one of `nodes`.
     kRestoreRedundancy,
     kSetAsMaster,    // AGGREGATOR SET AS MASTER
     kCheckReplicas,  // CHECK REPLICAS
@@ -314,6 +315,7 @@ struct ClusterStatement {
   bool is_forced = false;          // A trailing FORCE.
   bool is_explain = false;         // A leading EXPLAIN.
   std::string location;
+  uint64_t partition_id = 0;
 };
 
 struct Statement {

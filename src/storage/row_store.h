@@ -163,6 +163,11 @@ class RowStore : public RowReader {
   // Blocks; any thread.
   virtual uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const = 0;
 
+  // Returns the bytes that the partition has in files, or nothing if the engine would need I/O.
+  virtual std::optional<uint64_t> GetPartitionSize(PartitionId /*partition*/) const {
+    return std::nullopt;
+  }
+
   // Makes everything that has been applied so far durable, then runs `callback` on the loop.
   virtual void Checkpoint(StatusCallback callback) = 0;
 

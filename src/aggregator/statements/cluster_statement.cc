@@ -325,6 +325,13 @@ Status SubmitCommand(const sql::ClusterStatement& statement, Session& session) {
     case ClusterStatementKind::kRebalancePartitions:
       change.mutable_rebalance();
       return thread.SubmitChange(std::move(change));
+    case ClusterStatementKind::kMovePartition:
+      if (thread.control().GetMap()->state().cluster_version() < cluster_version::kPeakLoad) {
+        return MakeUnsupportedError("MOVE PARTITION before FINALIZE UPGRADE");
+      }
+      change.mutable_partition_move()->set_partition_id(statement.partition_id);
+      change.mutable_partition_move()->set_leaf(statement.nodes.front());
+      return thread.SubmitChange(std::move(change));
     case ClusterStatementKind::kRestoreRedundancy:
       change.mutable_restore_redundancy();
       return thread.SubmitChange(std::move(change));

@@ -72,7 +72,6 @@ bool Primary::IsLeaseValid() const {
 
 bool Primary::HasLease() {
   if (!IsStarted()) return false;
-  ++copy_->recent_request_count;
   if (IsLeaseValid()) return true;
   is_lease_awaited_ = context_->is_lease_awaited = true;
   return false;
@@ -148,8 +147,6 @@ void Primary::SendWitnessRecords() {
 }
 
 void Primary::HandleTick() {
-  copy_->recent_request_count -=
-      (copy_->recent_request_count + kRequestDecayTickCount - 1) / kRequestDecayTickCount;
   for (const auto& stream : streams_) stream->HandleTick();
   witnesses_.HandleTick();
   if (IsStarted() && (witnesses_.HasWitnessLog() || context_->witnesses->IsRefreshTick())) {

@@ -282,7 +282,7 @@ void ReplicaStream::StartSnapshot() {
   } else if (queued_upload_ == nullptr) {
     queued_upload_ = std::make_unique<SegmentUploader::Upload>(
         context_->options.copy_service->uploader(), context_->environment, node_id(),
-        /*priority=*/copy_->recent_request_count, [this] { StartSnapshot(); });
+        /*priority=*/copy_->request_rate.GetPerSecond(), [this] { StartSnapshot(); });
   }
   if (queued_upload_ != nullptr && !queued_upload_->is_admitted()) return;
   spdlog::info("partition {}: sending a snapshot at LSN {} to node {:016x}, as {}", log_.id(),

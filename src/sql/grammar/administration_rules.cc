@@ -130,6 +130,7 @@ constexpr ClusterCommand kClusterCommands[] = {
     {"ATTACH LEAF", ClusterStatement::Kind::kAttachLeaf, true},
     {"REMOVE AGGREGATOR", ClusterStatement::Kind::kRemoveAggregator, true},
     {"REBALANCE PARTITIONS", ClusterStatement::Kind::kRebalancePartitions},
+    {"MOVE PARTITION", ClusterStatement::Kind::kMovePartition},
     {"RESTORE REDUNDANCY", ClusterStatement::Kind::kRestoreRedundancy},
     {"AGGREGATOR SET AS MASTER", ClusterStatement::Kind::kSetAsMaster},
     {"CHECK REPLICAS", ClusterStatement::Kind::kCheckReplicas},
@@ -197,6 +198,12 @@ std::optional<ClusterStatement> AcceptClusterStatement(TokenStream& tokens) {
     if (command.takes_nodes) statement.nodes = ReadList(tokens, ReadNodeName);
     if (command.kind == ClusterStatement::Kind::kStartStandby) {
       statement.location = tokens.ReadString();
+    }
+    if (command.kind == ClusterStatement::Kind::kMovePartition) {
+      statement.partition_id = tokens.ReadInteger();
+      tokens.Expect("TO");
+      statement.nodes = {ReadNodeName(tokens)};
+      return statement;
     }
     statement.is_forced = tokens.Accept("FORCE");
     return statement;

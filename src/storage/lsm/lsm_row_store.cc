@@ -108,6 +108,11 @@ class LsmRowStore final : public CheckpointingRowStore {
         {EncodeStoreKey(partition, first_key), EncodeStoreRangeEnd(partition, "")});
   }
 
+  // A segment has keys of one partition, so the estimate is exact.
+  std::optional<uint64_t> GetPartitionSize(PartitionId partition) const override {
+    return EstimateSize(partition, {});
+  }
+
   uint32_t GetSegmentFormat() const override { return kLsmFormatVersion; }
 
   std::unique_ptr<SegmentExporter> CreateSegmentExporter(PartitionId partition) override {

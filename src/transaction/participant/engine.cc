@@ -125,6 +125,11 @@ void Engine::HandleBlockedChanged(PartitionId id, bool is_blocked) {
     partition->pipeline().HandleBlockedChanged(is_blocked);
 }
 
+uint64_t Engine::GetRequestCount(PartitionId id) const {
+  const auto& partition = shard_.FindPartition(id);
+  return partition != nullptr ? partition->request_count : 0;
+}
+
 bool Engine::HasLargeCommit(PartitionId id) {
   const auto& partition = shard_.FindPartition(id);
   return partition != nullptr &&
@@ -428,9 +433,7 @@ bool Engine::AdmitFibers(Peer& peer, uint64_t request_id, size_t fiber_count) co
 
 void Engine::FillStatus(topology::NodeStatus& status) const {
   for (topology::CopyStatus& copy : *status.mutable_copies()) {
-    if (const auto& partition = shard_.FindPartition(copy.partition_id())) {
-      copy.set_request_count(partition->request_count);
-    }
+    copy.set_request_count(GetRequestCount(copy.partition_id()));
   }
   topology::RequestLoad& load = *status.add_shard_loads();
   const PhaseTotals& served = shard_.served_requests;

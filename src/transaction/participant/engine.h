@@ -49,6 +49,7 @@ class Engine final : public replication::PrimaryObserver {
   void HandleLeaseRestored(PartitionId id) override;
   void HandleBlockedChanged(PartitionId id, bool is_blocked) override;
   bool HasLargeCommit(PartitionId id) override;
+  uint64_t GetRequestCount(PartitionId id) const override;
   void HandleDrainRequested(PartitionId id, Task drained) override;
   bool CancelDrain(PartitionId id) override;
   void FillStatus(topology::NodeStatus& status) const override;

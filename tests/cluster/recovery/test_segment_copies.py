@@ -139,3 +139,16 @@ def test_damaged_filters_of_the_only_copy_are_not_copied(cluster):
     assert "is damaged within" in read_log(cluster, "leaf-0")
     wait_until(lambda: "as segments" in read_log(cluster, "leaf-1"), "the repair of the source")
     assert_equal_copies(cluster)
+
+
+def test_data_bytes_of_the_partitions_add_up_to_the_files(cluster):
+    def do_sizes_agree():
+        [(partition_size,)] = query(connection, "SELECT SUM(data_bytes) FROM cluster_partitions")
+        [(leaf_size,)] = query(connection, "SELECT data_bytes FROM leaves WHERE name = 'leaf-0'")
+        file_size = cluster.get_stored_size("leaf-0")
+        # Files also have their directories, and dropped rows that no compaction has removed yet.
+        return 0.9 * file_size < (partition_size or 0) <= leaf_size <= file_size
+
+    with cluster.connect(database="information_schema") as connection:
+        wait_until(do_sizes_agree, "the sizes to agree")
+        assert query(connection, "SELECT data_bytes FROM leaves WHERE name = 'leaf-1'") == [(None,)]

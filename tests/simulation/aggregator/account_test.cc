@@ -510,6 +510,7 @@ TEST_F(AccountTest, NoStatementRevealsWhetherAnInvisibleObjectExists) {
         "SET GLOBAL wait_timeout = 1",
         "REBALANCE PARTITIONS",
         "EXPLAIN REBALANCE PARTITIONS",
+        "MOVE PARTITION 0 TO 'leaf-0'",
         "CHECK REPLICAS",
         "DETACH LEAF 'leaf-0'"}) {
     answers[text] = clerk->Query(text);

@@ -43,6 +43,66 @@ TEST_F(ClusterCommandTest, RemovalNeedsANodeOfTheNamedRole) {
   EXPECT_EQ(CountEvents("removal_started"), 0);
 }
 
+TEST_F(ClusterCommandTest, PartitionMovesToEachLeafWithItsRows) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, n INT)");
+  for (int id = 0; id < 40; ++id) Execute(fmt::format("INSERT INTO t VALUES ({}, 0)", id));
+  for (SimulatedNode* leaf : cluster_->leaves()) {
+    Execute(fmt::format("MOVE PARTITION 3 TO '{}'", leaf->name()));
+    EXPECT_EQ(Query("SELECT state, primary_leaf, replica_leaf FROM "
+                    "information_schema.cluster_partitions WHERE partition_id = 3"),
+              fmt::format("healthy,{},{}", leaf->name(), cluster_->FindPartner(*leaf)->name()));
+    Execute("UPDATE t SET n = n + 1");
+  }
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(n) FROM t"), "40,160");
+  // The placement survives a failure, and the same command again changes nothing.
+  SimulatedNode& leaf = *cluster_->leaves().back();
+  leaf.Kill();
+  cluster_->RunFor(2s);
+  cluster_->StartNode(leaf);
+  ExpectHealthy();
+  EXPECT_EQ(GetState().partitions(3).primary_node_id(), leaf.id());
+  const auto event_count = CountEvents("move_started");
+  Execute(fmt::format("MOVE PARTITION 3 TO '{}'", leaf.name()));
+  EXPECT_EQ(CountEvents("move_started"), event_count);
+}
+
+TEST_F(ClusterCommandTest, MoveNeedsAPartitionAndACompletePair) {
+  StartSqlCluster({});
+  EXPECT_THAT(Query("MOVE PARTITION 4294967296 TO 'leaf-0'"), HasSubstr("no partition 4294967296"));
+  EXPECT_THAT(Query("MOVE PARTITION 0 TO 'aggregator-0'"), HasSubstr("no leaf has the name"));
+  EXPECT_THAT(Query("MOVE PARTITION 0 TO 'leaf-0' FORCE"), HasSubstr("ERROR 1064"));
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  SimulatedNode& partner = *cluster_->FindPartner(leaf);
+  const auto id = std::ranges::find_if(GetState().home_leaf_ids(),
+                                       [&](NodeId home_id) {
+                                         return home_id != leaf.id() && home_id != partner.id();
+                                       }) -
+                  GetState().home_leaf_ids().begin();
+  partner.Kill();
+  cluster_->RunFor(2s);
+  EXPECT_THAT(Query(fmt::format("MOVE PARTITION {} TO 'leaf-0'", id)),
+              HasSubstr(fmt::format("leaf '{}' is down", partner.name())));
+  EXPECT_EQ(CountEvents("move_started"), 0);
+}
+
+TEST_F(ClusterCommandTest, RequestRatesShowTheBusyPartitionAndItsLeaf) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  for (const Duration end_time = cluster_->now() + 10s; cluster_->now() < end_time;) {
+    const Duration next_time = cluster_->now() + 10ms;
+    ASSERT_EQ(Query("SELECT COUNT(*) FROM t WHERE id = 7"), "0");
+    cluster_->RunFor(next_time - cluster_->now());
+  }
+  const std::string is_busy = "WHERE requests_per_second BETWEEN 90 AND 110";
+  const std::string leaf =
+      Query("SELECT primary_leaf FROM information_schema.cluster_partitions " + is_busy);
+  EXPECT_THAT(leaf, testing::MatchesRegex("leaf-[0-9]"));
+  EXPECT_EQ(Query("SELECT name FROM information_schema.leaves " + is_busy), leaf);
+  cluster_->RunFor(20s);
+  EXPECT_EQ(Query("SELECT MAX(requests_per_second) < 5 FROM information_schema.leaves"), "1");
+}
+
 TEST_F(ClusterCommandTest, AggregatorIsRemovedDirectlyAfterItsLoss) {
   StartSqlCluster({});
   EXPECT_THAT(Query("REMOVE AGGREGATOR 'aggregator-1'"), HasSubstr("is running"));

@@ -69,9 +69,9 @@ TEST_F(SegmentTransferTest, BusiestPartitionsGetTheirCopiesFirst) {
   const std::vector<PartitionId> expected_order = {4, 1, 5, 0, 3, 2};
   int request_count = 100'000;
   for (const PartitionId id : expected_order) {
-    for (int i = 0; i < request_count; ++i) cluster_->GetLeaf(1)->log->HasLease(id);
-    request_count /= 2;
+    cluster_->GetLeaf(1)->request_counts[id] = request_count /= 2;
   }
+  cluster_->RunFor(milliseconds(200));
   cluster_->StartLeaf(2);
   std::vector<PartitionId> order;
   EXPECT_TRUE(cluster_->WaitUntil([&] {

@@ -62,6 +62,7 @@ class TestLeaf final : public TestNode, private PrimaryObserver {
   // Writes that were appended and whose primary stopped before they committed.
   int abandoned_write_count = 0;
   bool has_large_commit = false;
+  std::map<PartitionId, uint64_t> request_counts;
 
  private:
   struct StartedPartition {
@@ -78,6 +79,9 @@ class TestLeaf final : public TestNode, private PrimaryObserver {
   void HandleCommitted(PartitionId partition, Lsn lsn) override;
   void HandleLeaseRestored(PartitionId partition) override { AnswerClients(partition); }
   bool HasLargeCommit(PartitionId) override { return has_large_commit; }
+  uint64_t GetRequestCount(PartitionId id) const override {
+    return request_counts.contains(id) ? request_counts.at(id) : 0;
+  }
   void HandleDrainRequested(PartitionId partition, Task drained) override;
   void AnswerClients(PartitionId partition);
   void RunWorkload();
