@@ -49,7 +49,7 @@ class LinuxFileAppender final : public FileAppender {
     }
     // This only starts the write, so fdatasync() still reports its error.
     sync_file_range(descriptor_.get(), offset, size_ - offset, SYNC_FILE_RANGE_WRITE);
-    return OkStatus();
+    return size_ > kMaxUnwrittenSize ? WaitForWrites(size_ - kMaxUnwrittenSize) : OkStatus();
   }
 
   Status Sync() override {
@@ -57,6 +57,17 @@ class LinuxFileAppender final : public FileAppender {
   }
 
  private:
+  // A copy can arrive faster than the disk writes. A write of the log then queues behind no more.
+  static constexpr uint64_t kMaxUnwrittenSize = uint64_t{2} << 20;
+
+  // Waits for the started writes before `end_offset`. fdatasync() no longer reports their error.
+  Status WaitForWrites(uint64_t end_offset) const {
+    const bool has_failed =
+        sync_file_range(descriptor_.get(), 0, end_offset, SYNC_FILE_RANGE_WAIT_BEFORE) != 0 &&
+        errno != ENOSYS && errno != EPERM;  // A sandbox may lack the call.
+    return has_failed ? MakeTableFileError("write", path_) : OkStatus();
+  }
+
   const FileDescriptor descriptor_;
   const std::string path_;
   uint64_t size_ = 0;
