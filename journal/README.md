@@ -97,6 +97,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The fixes of a refused submission](design/refused-submission.md)
 - [Evidence after a restart](design/restart-evidence.md)
 - [Making RocksDB cheap enough](design/row-store.md)
+- [Copying stored segments](design/segment-copies.md)
 - [The full topology on separate machines](design/separate-machines.md)
 - [Plans address one flat array of slots](design/slot-plans.md)
 - [Snapshots across leaves](design/snapshots.md)
@@ -125,6 +126,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Values, keys and expression evaluation](design/values-and-keys.md)
 - [Wake-ups and send coalescing](design/wake-ups.md)
 - [The write-ahead log and catch-up](design/write-ahead-log.md)
+- [What compactions write](design/write-amplification.md)
 - [The user code of a write](design/write-cost.md)
 - [One write path for leaves and aggregators](design/write-path.md)
 

@@ -1,5 +1,7 @@
 # The rate of restoring a copy
 
+This entry is about copies of rows. Leaves with the LSM engine now [copy stored segments](segment-copies.md).
+
 ## Problem
 
 A leaf regained its copies at 73 to 130 MB/s. For 150 GB that is 20 to 35 minutes with one copy.

@@ -24,7 +24,7 @@ Commit a8c90c6f then ran the 90 scenarios of faults in 42 minutes on the idle ma
 
 - **71 failed only because replicas were dropped after the recovery,** which the checker had not reported before. Nearly all leaves dropped theirs at one moment, 2 to 4 s
   before a scenario's end, when the checker runs `CHECK REPLICAS`. In the one case that was sampled, its uncached reads kept 256 requests in the shared disk's queue for
-  3.5 s, and flushes fell from about 2,400 to 40 per second. Nothing paces those reads. Whether they do that to a leaf with a disk of its own was not measured.
+  3.5 s, and flushes fell from about 2,400 to 40 per second. Those reads are [paced now](../../design/segment-copies.md#check-replicas), but this run has not been repeated. Whether they do that to a leaf with a disk of its own was not measured.
 - **`leaf-old-disk-forced` had an outage of 68 s,** beside the tables of 77 earlier scenarios. It had 6.9 s in the run of ten scenarios.
 - **`disk-stall` was aborted** by the timeout of a query after its history had been checked, probably `CHECK REPLICAS`. Replicas kept being dropped meanwhile.
 
