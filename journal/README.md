@@ -14,6 +14,7 @@ describes the code at the time of writing, so its names and figures can be out o
 ## Design decisions
 
 - [Audit: no input reaches an abort](design/abort-audit.md)
+- [Admission control](design/admission-control.md)
 - [The aggregator's cost for each statement](design/aggregator-cost.md)
 - [Atomic commit and exactly-once writes](design/atomic-commit.md)
 - [AUTO_INCREMENT without a master or a single pair](design/auto-increment.md)
@@ -79,6 +80,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [The replicated map and the election](design/map-register.md)
 - [The cost of a version of the map](design/map-versions.md)
 - [Materialized views as a log and stored groups](design/materialized-views.md)
+- [Merged reads](design/merged-reads.md)
 - [Module boundaries, fibers and the runtime](design/module-boundaries.md)
 - [Rotating the cluster secret, and testing upgrades](design/online-maintenance.md)
 - [Online schema changes](design/online-schema-changes.md)

@@ -71,6 +71,9 @@ struct Program {
   std::string code;
   Effect effect;  // Only the aggregator uses it.
   Id id;          // XXH3-128 of `kind`, `tables` and `code`.
+  // For the coordinator: it only reads, and equal arguments and data give it equal output. So
+  // concurrent calls may share one run.
+  bool is_deterministic = false;
   // For the coordinator: the next wide reads that pin a snapshot without trying one round first.
   // A program starts with some, because a failed attempt repays itself only by later successes.
   mutable std::atomic<uint32_t> pinned_read_count = 4;

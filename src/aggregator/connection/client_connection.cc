@@ -13,6 +13,7 @@
 #include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/prepared_execution.h"
 #include "base/errors.h"
+#include "base/overload_error.h"
 #include "mysql/password.h"
 #include "sql/lexer.h"
 #include "sql/text_conversion.h"
@@ -131,6 +132,10 @@ Status ClientConnection::AdmitStatement(std::string_view text) {
   if (has_unreported_rollback_) [[unlikely]] {
     TL_RETURN_IF_ERROR(ReportRollback(text));
   }
+  if (std::exchange(is_command_refused_, false) && CanUseReserve(text, session_->settings()))
+      [[unlikely]] {
+    return MakeOverloadError("This aggregator gets more statements than it can serve");
+  }
   if (!ExceedsCommandLimit(fibers_->size()) || CanEndWaits(text, session_->settings())) [[likely]] {
     return OkStatus();
   }
@@ -190,6 +195,39 @@ void ClientConnection::Describe(Process* process) const {
 void ClientConnection::HandleExchange() {
   arrival_time_ = thread_->environment().loop->GetPollWindow(*thread_->environment().clock).end;
   is_command_interrupted_ = false;
+  is_command_refused_ = false;
+  if (!fibers_->new_commands.CanStartAtOnce() && TryQueueNewExchange()) [[unlikely]] {
+    return;
+  }
+  fibers_->new_commands.CountDirectStart();
+  AdmitExchange();
+}
+
+std::string_view ClientConnection::GetCommandText() {
+  mysql::MessageReader reader(channel_.message());
+  const auto command = reader.ReadFixed<Command>();
+  if (command == Command::kQuery)
+    return mysql::ReadQueryText(reader.remaining(), capabilities_).value_or("");
+  if (command != Command::kExecuteStatement) return {};
+  const StatusOr<PreparedStatement*> statement = statements_.Find(reader.ReadFixed<uint32_t>());
+  return statement.ok() ? std::string_view((*statement)->prepared->text()) : std::string_view();
+}
+
+bool ClientConnection::TryQueueNewExchange() {
+  if (&ChooseQueue() != &fibers_->ordinary) return false;
+  const TransactionControl& transaction = session_->transaction();
+  const io::FlowId flow{transaction.data().account_id(),
+                        HashStatementShape(GetCommandText()) << 1 | uint32_t{transaction.IsOpen()}};
+  queue_token_ = std::make_shared<const bool>();
+  fibers_->new_commands.Push(flow, [this, token = std::weak_ptr(queue_token_)](bool is_refused) {
+    if (token.expired()) return;
+    is_command_refused_ = is_refused;
+    AdmitExchange();
+  });
+  return true;
+}
+
+void ClientConnection::AdmitExchange() {
   if (!thread_->connection_memory().IsReserveFull() || !session_ ||
       !ExceedsCommandLimit(fibers_->size() + 1) || &ChooseQueue() == &fibers_->urgent) [[likely]] {
     return StartExchange();

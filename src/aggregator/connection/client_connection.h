@@ -59,11 +59,18 @@ class ClientConnection final : private ClientChannel::Handler {
   // Closes the connection and returns true if a shutdown need not wait for it any longer.
   bool CloseIfDrained();
   io::FiberGroup& ChooseQueue();
+  // Returns the SQL text of the present command, or an empty one if that is no statement.
+  std::string_view GetCommandText();
+  // Puts the exchange into the thread's CommandQueue, unless others may be waiting for its session.
+  bool TryQueueNewExchange();
+  // Starts the exchange once the memory for commands allows that.
+  void AdmitExchange();
   void StartExchange();
   void QueueExchange();
   void RunExchange();
   // Fails after a KILL that no statement has seen, because the command was queued or between two.
-  // Also fails if too many commands run, unless `text` can help to end them or gets the reserve.
+  // Also fails if the thread is overloaded or too many commands run, unless `text` can help to end
+  // them or gets the reserve.
   Status AdmitStatement(std::string_view text);
   bool ExceedsCommandLimit(size_t command_count);
   // Returns the result of the statement for the client.
@@ -134,6 +141,7 @@ class ClientConnection final : private ClientChannel::Handler {
   bool waits_for_reserve_ = false;
   bool has_tls_state_ = false;
   bool is_command_interrupted_ = false;
+  bool is_command_refused_ = false;  // By the CommandQueue. It applies to the first statement.
   bool has_unreported_rollback_ = false;
   bool has_refused_read_ = false;  // Since that rollback.
 };

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 
+#include "aggregator/connection/command_queue.h"
 #include "io/fiber.h"
 #include "io/handshake_queue.h"
 
@@ -11,14 +12,20 @@ namespace twinleaf::aggregator {
 // The fibers of one SQL thread's client commands. At the fiber limit of the process, each group has
 // its own queue, so that no command waits behind those that wait for it.
 struct CommandFibers {
-  explicit CommandFibers(io::EventLoop* loop)
-      : ordinary(loop), logins(loop), lock_holders(loop), urgent(loop), handshakes(loop) {}
+  CommandFibers(io::EventLoop* loop, const io::Clock* clock)
+      : new_commands(loop, clock),
+        ordinary(loop),
+        logins(loop),
+        lock_holders(loop),
+        urgent(loop),
+        handshakes(loop) {}
 
   size_t size() const {
     return ordinary.size() + logins.size() + lock_holders.size() + urgent.size();
   }
 
-  io::FiberGroup ordinary;  // Below the limit, it runs all commands.
+  CommandQueue new_commands;  // Those that have no fiber yet.
+  io::FiberGroup ordinary;    // Below the limit, it runs all commands.
   io::FiberGroup logins;
   io::FiberGroup lock_holders;
   io::FiberGroup urgent;  // Commands that wait for no lock, such as COMMIT, and interrupted ones.

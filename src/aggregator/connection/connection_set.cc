@@ -26,7 +26,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
               [this](const PeerRequest& request) { return HandlePeerRequest(request); }),
       tick_timer_(resources.environment.loop),
       drain_timer_(resources.environment.loop),
-      fibers_(resources.environment.loop) {
+      fibers_(resources.environment.loop, resources.environment.clock) {
   tick_timer_.StartPeriodic(std::chrono::seconds(1), [this] {
     for (const auto& [id, connection] : connections_) connection->HandleTick();
     thread_.connection_memory().UpdateReservation(fibers_.size());

@@ -121,12 +121,14 @@ class FragmentWriter {
 
   const std::vector<ScannedIndex>& scanned_indexes() const { return scanned_indexes_; }
   bool is_volatile() const { return is_volatile_; }
+  bool uses_statement_time() const { return uses_statement_time_; }
   bool is_write() const { return is_write_; }
   const std::vector<access::TableVersion>& tables() const { return tables_; }
 
  private:
   void CollectReferences(const expression::Expression& root) {
     is_volatile_ |= root.HasAny(expression::kVolatile);
+    uses_statement_time_ |= root.HasAny(expression::kUsesStatementTime);
     VisitNodes(root, [this](const expression::Expression& node) {
       if (node.kind() == expression::ExpressionKind::kParameter) {
         parameter_indexes_.insert(node.index());
@@ -146,6 +148,7 @@ class FragmentWriter {
   std::set<uint32_t> parameter_indexes_;
   bool is_write_ = false;
   bool is_volatile_ = false;
+  bool uses_statement_time_ = false;
 };
 
 // After an error every read gives zero, so the traversal ends by itself.
@@ -276,10 +279,12 @@ EncodedFragment EncodeWithVersion(EncodingVersion& version, Fragment& fragment,
 
   using Kind = access::Program::Kind;
   const Kind read_kind = fragment.is_short ? Kind::kShortRead : Kind::kScan;
-  return {std::make_shared<access::Program>(writer.is_write() ? Kind::kWrite : read_kind,
-                                            writer.tables(), std::move(code),
-                                            GetFragmentEffect(fragment)),
-          std::move(parameter_indexes), !writer.is_write() && !writer.is_volatile(),
+  auto program = std::make_shared<access::Program>(writer.is_write() ? Kind::kWrite : read_kind,
+                                                   writer.tables(), std::move(code),
+                                                   GetFragmentEffect(fragment));
+  const bool is_repeatable = !writer.is_write() && !writer.is_volatile();
+  program->is_deterministic = is_repeatable && !writer.uses_statement_time();
+  return {std::move(program), std::move(parameter_indexes), is_repeatable,
           writer.scanned_indexes()};
 }
 

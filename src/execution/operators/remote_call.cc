@@ -21,6 +21,17 @@ DataType GetComplementaryKeyType(DataType type) {
   return type;
 }
 
+// Makes the arguments of equal reads equal, so that they can be merged. Such a program uses no
+// seed, and of the statement's time only the date, when it converts a TIME.
+void WriteDeterministicSettings(expression::EvaluationContext& context, ByteWriter& writer) {
+  const WallTime time = context.statement_time;
+  context.statement_time = std::chrono::floor<std::chrono::seconds>(time);
+  const uint64_t random_state = std::exchange(context.random_state, 0);
+  context.WriteSettings(writer);
+  context.statement_time = time;
+  context.random_state = random_state;
+}
+
 }  // namespace
 
 void RemoveDuplicateTargets(Targets* targets) {
@@ -145,7 +156,8 @@ StatusOr<CallResultPointer> FragmentCall::Start(Frame& frame,
   ByteWriter writer(&arguments);
   writer.WriteVarint(frame.partition_count());
   writer.WriteVarint(frame.max_recursion_depth());
-  frame.evaluation().WriteSettings(writer);
+  encoded_.program->is_deterministic ? WriteDeterministicSettings(frame.evaluation(), writer)
+                                     : frame.evaluation().WriteSettings(writer);
   for (const uint32_t index : encoded_.parameter_indexes) {
     WriteValue(frame.evaluation().parameters[index], writer);
   }

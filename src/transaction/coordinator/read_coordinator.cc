@@ -142,6 +142,7 @@ class ReadResult final : public access::CallResult {
 
   StreamReservation& stream_memory() { return stream_memory_; }
   RequestBatch& batch() { return batch_; }
+  const RequestBatch& batch() const { return batch_; }
 
  private:
   Status JoinChunkParts(Request& request) {
@@ -370,6 +371,7 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
     Request& request = batch.requests()[i];
     const bool is_last_on_link =
         i + 1 == batch.requests().size() || batch.requests()[i + 1].link != request.link;
+    message.is_further_part = i > 0 && batch.requests()[i - 1].link == request.link;
     message.releases_snapshot = releases_snapshot && is_last_on_link;
     if (is_single_call_ && !has_transaction_snapshot_) PaceFanOut(i);
     state_.SendCall(invocation, message, request);
@@ -437,6 +439,18 @@ StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
   }
   TL_RETURN_IF_ERROR(status);
   return result;
+}
+
+std::shared_ptr<const ReadMerger::Chunks> ReadCoordinator::CopyOutput(
+    const access::CallResult& result) {
+  const Request& request = static_cast<const ReadResult&>(result).batch().requests()[0];
+  // Only the first reply is known to reveal no commit that a later snapshot could miss.
+  if (request.is_in_flight() || !request.status.ok() || request.outputs.size() > 1 ||
+      request.split_chunk_size != 0 ||
+      (!request.outputs.empty() && request.outputs[0].size() > 2 * kChunkUnit)) {
+    return nullptr;
+  }
+  return std::make_shared<ReadMerger::Chunks>(request.outputs.begin(), request.outputs.end());
 }
 
 // Returns no ticket if the program turns out to need none.

@@ -32,6 +32,14 @@ class ReadCoordinator {
   }
   StatusOr<std::unique_ptr<access::CallResult>> CallRead(const Invocation& invocation);
 
+  // Returns whether the next call is the statement's only one, and reads the present state.
+  bool ReadsPresentState() const {
+    return is_single_call_ && !has_transaction_snapshot_ && snapshot_ == nullptr &&
+           read_timestamp_ == 0;
+  }
+  // See ReadMerger::Read::copy_output. `result` is from CallRead() for one target, and is unread.
+  static std::shared_ptr<const ReadMerger::Chunks> CopyOutput(const access::CallResult& result);
+
   // Names the transaction's snapshot in `call`, if it has one.
   void FillWriteCall(Call& call) const;
   // Notes the reply to a write call.

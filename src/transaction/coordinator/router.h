@@ -19,6 +19,7 @@
 #include "topology/partition_filter.h"
 #include "transaction/clock/clock_client.h"
 #include "transaction/coordinator/call_admission.h"
+#include "transaction/coordinator/read_merger.h"
 #include "transaction/coordinator/round_trip.h"
 #include "transaction/coordinator/scan_admission.h"
 #include "transaction/protocol/channel.h"
@@ -186,6 +187,8 @@ class Router {
   recovery::RecoveryClient& recovery_client() { return recovery_client_; }
   ScanAdmission& scan_admission() { return scan_admission_; }
   const std::vector<std::unique_ptr<Link>>& links() const { return links_; }
+  CallAdmission& call_admission() { return call_admission_; }
+  ReadMerger& read_merger() { return read_merger_; }
   size_t link_count() const { return links_.size(); }
 
  private:
@@ -258,6 +261,7 @@ class Router {
   Resolver resolver_;
   recovery::RecoveryClient recovery_client_{environment_, transport_, control_};
   ScanAdmission scan_admission_;
+  ReadMerger read_merger_{environment_.loop};
   CallAdmission call_admission_{environment_, transport_};
 
   topology::ClusterMapPointer repair_map_;

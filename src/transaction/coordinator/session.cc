@@ -8,6 +8,7 @@
 
 #include "access/retry_reason.h"
 #include "base/errors.h"
+#include "base/overload_error.h"
 #include "transaction/protocol/deadlock_error.h"
 
 namespace twinleaf::transaction {
@@ -15,7 +16,6 @@ namespace twinleaf::transaction {
 void Session::BeginTransaction(access::Isolation isolation) {
   state_.waiter.interruption = OkStatus();
   is_in_transaction_ = true;
-  is_admitted_ = false;
   state_.repair_map = router_->repair_map();
   isolation_ = isolation;
   reads_.BeginTransaction(isolation == access::Isolation::kRepeatableRead);
@@ -48,6 +48,7 @@ Status Session::Commit() {
 }
 
 void Session::Rollback() {
+  EndAdmission();
   is_in_transaction_ = false;
   reference_copy_.reset();
   reads_.EndTransaction();
@@ -116,7 +117,6 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   restarts_after_deadlock_ = options.restarts_after_deadlock;
   if (options.locks_all_copies) MakeLocksRevocable();
   locks_all_copies_ = options.locks_all_copies;
-  is_admitted_ &= is_in_transaction_;
   lock_wait_timeout_ = options.lock_wait_timeout;
   first_statement_call_number_ = last_call_number_ + 1;
   if (deadlock_count_ == 0) first_attempt_call_number_ = first_statement_call_number_;
@@ -167,13 +167,12 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   }
   const Invocation invocation{unlogged_program ? *unlogged_program : *program, shared_arguments,
                               targets};
-  TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
+  TL_RETURN_IF_ERROR(state_.NoteFailure(ChooseFlow(invocation.program)));
   if (state_.transaction != nullptr) {
     TL_RETURN_IF_ERROR(state_.NoteFailure(state_.transaction->CheckLinks()));
     TL_RETURN_IF_ERROR(state_.NoteFailure(EndRowSharing(invocation)));
   }
-  auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
-                                                               : reads_.CallRead(invocation);
+  auto result = AdmitAndCall(invocation);
   if (!result.ok()) {
     if (IsDeadlockError(result.status())) NoteDeadlock();
     const auto is_healthy = [&](PartitionId id) {
@@ -208,6 +207,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
 
 Status Session::EndStatement(Status status) {
   timeout_timer_.Cancel();
+  if (!is_in_transaction_) EndAdmission();
   state_.waiter.interruption = OkStatus();
   reads_.EndStatement();
   status = state_.NoteFailure(std::move(status));
@@ -248,20 +248,51 @@ void Session::Interrupt() {
   state_.waiter.event.Notify();
 }
 
-Status Session::AdmitCall(const Invocation& invocation) {
+Status Session::ChooseFlow(const access::Program& program) {
   FlowId& flow = state_.waiter.flow;
   if (is_admitted_) {
     flow.is_admitted = true;
-  } else {
-    const access::Program& program = invocation.program;
-    const auto hash =
-        static_cast<uint32_t>(router_->HasSentProgram(program) ? program.id.first : 0);
-    // A shape inside a transaction counts separately.
-    flow = {account_id(), hash << 1 | uint32_t{is_in_transaction_}};
+    return OkStatus();
   }
-  TL_RETURN_IF_ERROR(state_.WaitForAdmission(invocation.targets));
-  is_admitted_ = true;
-  return OkStatus();
+  const auto hash = static_cast<uint32_t>(router_->HasSentProgram(program) ? program.id.first : 0);
+  // A shape inside a transaction counts separately.
+  flow = {account_id(), hash << 1 | uint32_t{is_in_transaction_}};
+  is_admitted_ = router_->call_admission().AdmitTransaction(flow);
+  if (is_admitted_) return state_.waiter.interruption;
+  return MakeOverloadError("transactions that start like this one need a leaf that is overloaded");
+}
+
+void Session::EndAdmission() {
+  if (!std::exchange(is_admitted_, false)) return;
+  router_->call_admission().RecordTransaction(state_.waiter.flow, state_.called_links);
+  state_.called_links.clear();
+}
+
+bool Session::CanMergeRead(const Invocation& invocation) const {
+  return invocation.program.is_deterministic && invocation.targets.size() == 1 &&
+         reads_.ReadsPresentState() && state_.transaction == nullptr &&
+         state_.waiter.fencing_token == 0 && state_.repair_map == nullptr && !state_.is_repair;
+}
+
+StatusOr<std::unique_ptr<access::CallResult>> Session::AdmitAndCall(const Invocation& invocation) {
+  const auto admit = [&] { return state_.WaitForAdmission(invocation.targets); };
+  const auto send = [&] {
+    return invocation.program.kind == access::Program::Kind::kWrite ? CallWrite(invocation)
+                                                                    : reads_.CallRead(invocation);
+  };
+  if (!CanMergeRead(invocation)) {
+    TL_RETURN_IF_ERROR(admit());
+    return send();
+  }
+  const access::Target& target = invocation.targets[0];
+  const Link* link = router_->FindLink(target.partition);
+  return router_->read_merger().RunRead({{invocation.program.id, account_id(), target.partition,
+                                          invocation.shared_arguments, target.arguments},
+                                         link != nullptr && link->windows.is_overloaded(),
+                                         &state_.waiter,
+                                         admit,
+                                         send,
+                                         ReadCoordinator::CopyOutput});
 }
 
 }  // namespace twinleaf::transaction

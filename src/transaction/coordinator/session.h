@@ -65,9 +65,13 @@ class Session final : public access::DataSession {
  private:
   // An error has rolled back the transaction.
   Status RunCommitHook();
-  // Chooses the flow of `invocation`, and waits for room on its links, or returns an overload
-  // error.
-  Status AdmitCall(const Invocation& invocation);
+  // Returns an overload error if the call would start a transaction that must be refused later.
+  Status ChooseFlow(const access::Program& program);
+  // Follows the end of a transaction, or of a statement outside one.
+  void EndAdmission();
+  // Waits for room on the links of `invocation`, or returns an overload error, and then calls them.
+  StatusOr<std::unique_ptr<access::CallResult>> AdmitAndCall(const Invocation& invocation);
+  bool CanMergeRead(const Invocation& invocation) const;
 
   StatusOr<std::unique_ptr<access::CallResult>> CallWrite(const Invocation& invocation);
   // Lets the statement release the locks of its further calls and run again, if that ends a

@@ -33,11 +33,20 @@ void SessionState::StartCall(const Invocation& invocation, Call& message, Reques
 }
 
 Status SessionState::WaitForAdmission(std::span<const access::Target> targets) {
+  constexpr size_t kMaxListedLinkCount = 4;
   AdmissionRequest request{waiter.flow, &waiter.event, &waiter.interruption};
   for (const access::Target& target : targets) {
+    const Link* link = router->FindLink(target.partition);
+    const bool is_overloaded = link != nullptr && link->windows.is_overloaded();
+    const bool is_new_link =
+        (is_overloaded || (link != nullptr && called_links.size() < kMaxListedLinkCount)) &&
+        std::ranges::count(called_links, &link->windows) == 0;
+    if (is_new_link) called_links.push_back(&link->windows);
+    request.is_first_contact = is_new_link && is_overloaded && waiter.flow.is_admitted;
     TL_RETURN_IF_ERROR(router->WaitForAdmission(target.partition, request));
   }
-  return OkStatus();
+  // A link can have failed during a wait.
+  return transaction != nullptr && request.wait_start_time ? transaction->CheckLinks() : OkStatus();
 }
 
 Status SessionState::WaitBeforeRetry(PartitionId partition, RetryState& retry) {

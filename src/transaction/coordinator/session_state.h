@@ -39,7 +39,9 @@ struct SessionState {
           [&](ByteWriter& writer) { EncodeMessage(message, writer); }, request, waiter,
           *router->environment().compute_workers);
     }
-    request.window = CallAdmission::AddCall(request.link->windows, waiter.flow);
+    bool is_counted = true;
+    if constexpr (std::is_same_v<Message, Read>) is_counted = !message.is_further_part;
+    if (is_counted) request.window = CallAdmission::AddCall(request.link->windows, waiter.flow);
     message.program_slot = router->DefineProgramOnLink(*request.link, invocation.program);
     request.link->channel.Send(message);
   }
@@ -67,6 +69,8 @@ struct SessionState {
   const access::Program* running_program = nullptr;  // Null between calls.
   bool is_repair = false;                            // See access::StatementOptions.
   MemoryReservation output_memory;                   // Of the statement's large locking reads.
+  // Of the transaction, or else the statement. Beyond the first few, it has only overloaded ones.
+  absl::InlinedVector<const LinkWindows*, 4> called_links;
   // The error that has ended the transaction during this statement.
   Status failure;
   // Null until the transaction sends a write call.

@@ -139,9 +139,9 @@ class Engine final : public replication::PrimaryObserver {
   LogCloser log_closer_{&shard_};
   LockReporter lock_reporter_{&shard_};
   ChangeLogService change_log_service_{&shard_, &log_closer_};
+  CallQueue call_queue_{&shard_};  // Outlives the operations of the next two.
   ReadExecutor reads_{&shard_};
   WriteExecutor writes_{&shard_, &commits_, &finalizer_, &outcomes_};
-  CallQueue call_queue_{&shard_};
   CallAssembler assembler_;
   recovery::RecoveryService forced_recovery_{&shard_, &finalizer_, &outcomes_};
   io::FiberGroup barrier_fibers_;

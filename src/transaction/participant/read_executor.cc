@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "base/overload_error.h"
 #include "io/phase_timer.h"
+#include "transaction/participant/admission/call_queue.h"
 #include "transaction/participant/read_context.h"
 #include "transaction/timed_wait.h"
 
@@ -26,6 +27,8 @@ constexpr uint32_t kMaxLongRunCount = 3;
 // Of the scans that have sent no chunk yet, and of those that have, which may wait for a client.
 constexpr size_t kMaxScansPerLoop = 512;
 constexpr size_t kMaxStreamsPerLoop = 512;
+// Of one flow. They keep a scan loop busy while the shard's loop sleeps.
+constexpr int kMaxBegunScansPerLoop = 8;
 // How long a scan waits for a burst of others to pass.
 constexpr Duration kScanSlotPollPeriod = std::chrono::milliseconds(10);
 constexpr int kMaxScanSlotPollCount = 100;
@@ -143,7 +146,11 @@ class ReadExecutor::ReadOperation final : public Operation,
         executor_(*executor),
         shard_(*executor->shard_),
         call_(call),
-        program_(std::move(program)) {}
+        program_(std::move(program)) {
+    if (!IsExpectedToBeLong(*program_)) return;
+    scan_loop_use_.emplace(shard_.call_queue, call.flow,
+                           kMaxBegunScansPerLoop * shard_.options.scan_parallelism);
+  }
 
   // `missing_block` is what has kept the inline read from answering, if anything.
   void Execute(Thread thread, std::optional<storage::MissingBlock> missing_block) {
@@ -219,7 +226,7 @@ class ReadExecutor::ReadOperation final : public Operation,
   // Returns whether the read should start again on the shard's loop.
   bool WaitForBlock(const std::optional<storage::MissingBlock>& block) {
     if (!block || ++block_wait_count_ > storage::kMaxBlockWaitCount) return false;
-    const io::PhaseScope phase(Phase::kDiskRead);
+    const DiskWait wait(shard_.call_queue, call_->flow);
     return shard_.store->WaitForBlock(*block);
   }
 
@@ -452,7 +459,7 @@ class ReadExecutor::ReadOperation final : public Operation,
                      uses_worker ? kMaxWorkerStepCount : shard_.options.max_inline_step_count);
       Status status;
       if (uses_worker) {
-        const io::PhaseScope phase(Phase::kDiskRead);
+        const DiskWait wait(shard_.call_queue, call_->flow);
         io::RunOnWorker(*shard_.environment.workers,
                         [&] { status = RunProgram(run, ReadMode::kBlocking); });
       } else {
@@ -523,6 +530,7 @@ class ReadExecutor::ReadOperation final : public Operation,
         &*call_, &output_, shard_.environment, long_class, shard_.options.scan_parallelism,
         signals_, [&](std::string chunk, size_t split_size) {
           shard_loop->Post([this, &scans, split_size, chunk = std::move(chunk)] {
+            scan_loop_use_.reset();
             if (!std::exchange(has_sent_chunk_, true)) ++scans.stream_count;
             SendChunk({.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size});
           });
@@ -552,6 +560,7 @@ class ReadExecutor::ReadOperation final : public Operation,
   std::optional<size_t> damaged_target_;
   std::shared_ptr<ScanSignals> signals_;
   bool has_sent_chunk_ = false;
+  std::optional<CallQueue::ResourceUse> scan_loop_use_;  // Until the first chunk.
   std::optional<Status> scan_result_;
   struct Suspension {
     WriteSet* blocker = nullptr;  // `snapshot_` keeps it.

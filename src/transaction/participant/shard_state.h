@@ -31,6 +31,7 @@
 
 namespace twinleaf::transaction {
 
+class CallQueue;
 class Operation;
 struct ShardState;
 
@@ -219,6 +220,7 @@ struct ShardState : EngineDependencies {
   // The tables with rows so large that only a few threads at a time should read them.
   absl::flat_hash_set<TableId> large_row_tables;
   absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
+  CallQueue* call_queue = nullptr;  // It sets this itself.
   WriteBacklog write_backlog{environment.clock};
   WriteThrottle write_throttle{environment.clock};
   RefusalLog refusals;

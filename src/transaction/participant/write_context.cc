@@ -11,6 +11,7 @@
 #include "io/phase_timer.h"
 #include "storage/write_batch.h"
 #include "topology/partition_rules.h"
+#include "transaction/participant/admission/call_queue.h"
 #include "transaction/participant/admission/store_backpressure.h"
 #include "transaction/participant/locks/locking_cursor.h"
 #include "transaction/participant/spill/branch_spiller.h"
@@ -180,7 +181,7 @@ Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
     const auto missing_block = shard_.store->RunNonBlockingRead([&] { status = read(view); });
     if (HasErrorCode(status, errors::kCacheMiss) && missing_block &&
         ++block_wait_count <= storage::kMaxBlockWaitCount) {
-      const io::PhaseScope phase(Phase::kDiskRead);
+      const DiskWait wait(shard_.call_queue, call_.flow);
       if (shard_.store->WaitForBlock(*missing_block)) {
         TL_RETURN_IF_ERROR(branch_->interruption);
         continue;
@@ -194,7 +195,7 @@ Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
       snapshot->Seal(visibility);
       view = snapshot->CreateView(partition_.id(), storage::ReadMode::kBlocking, own_writes,
                                   &controller);
-      const io::PhaseScope phase(Phase::kDiskRead);
+      const DiskWait wait(shard_.call_queue, call_.flow);
       io::RunOnWorker(*shard_.environment.workers, [&] {
         status = read(view);
         std::string value;

@@ -2,30 +2,18 @@
 #define TWINLEAF_TRANSACTION_PROTOCOL_FLOW_H_
 
 #include <cstdint>
-#include <utility>
 
+#include "io/flow_id.h"
 #include "transaction/protocol/codec.h"
 
 // The terms of admission control that coordinators and shards share. See
 // docs/internals/admission.md.
 namespace twinleaf::transaction {
 
-// Names a flow: the calls that share one queue on a shard and one window on each link.
-struct FlowId {
-  bool operator==(const FlowId&) const = default;
-
-  template <typename Hash>
-  friend Hash AbslHashValue(Hash hash, const FlowId& id) {
-    return Hash::combine(std::move(hash), uint64_t{id.account} << 32 | id.shape, id.is_admitted);
-  }
-
-  uint32_t account = 0;  // See access::DataSession::account_id().
-  // A hash of the first program of the transaction or statement. Programs that their coordinator
-  // has not seen before share one value, so that unique statements cannot multiply their share.
-  uint32_t shape = 0;
-  bool is_admitted = false;  // The call is not the first of its transaction or statement.
-  TL_ENCODED_FIELDS(account, shape, is_admitted)
-};
+// The shape of a call is a hash of the first program of its transaction or statement. Programs that
+// their coordinator has not seen before share one value, so that unique statements cannot multiply
+// their share.
+using io::FlowId;
 
 // What a shard permits one link to send of one flow.
 struct CallWindow {

@@ -180,8 +180,10 @@ struct Read : Call {
   bool has_newer_catalog = false;  // The catalog has changed since the snapshot was pinned.
   // Sorted. With `snapshot_time`: the partitions that are read on a former primary.
   List<PartitionId> moved_partitions;
+  // A part of a divided scan other than the first on its link. It counts in no window or queue.
+  bool is_further_part = false;
   TL_ENCODED_FIELDS_AFTER(Call, read_timestamp, chunk_window, releases_snapshot, has_newer_catalog,
-                          moved_partitions, flow)
+                          moved_partitions, flow, is_further_part)
 };
 
 // What follows if a request is chosen as the victim of a deadlock.

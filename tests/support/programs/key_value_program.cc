@@ -136,6 +136,7 @@ StatusOr<std::vector<Row>> CallScript(access::DataSession& session, const std::v
   const auto program = std::make_shared<access::Program>(
       kind, std::vector<access::TableVersion>{{kKeyValueTableId, options.table_version}}, "",
       effect);
+  program->is_deterministic = options.is_deterministic && kind != ProgramKind::kWrite;
   if (options.tries_single_round) program->pinned_read_count = 0;
   TL_ASSIGN_OR_RETURN(const auto result, session.Call(program, "", targets));
   std::vector<Row> rows;

@@ -64,6 +64,7 @@ struct ScriptOptions {
   bool is_row_change = false;
   // A scan first tries a single round, as those of a program that has run several times do.
   bool tries_single_round = false;
+  bool is_deterministic = false;  // See access::Program.
   uint64_t table_version = 1;
   access::StatementOptions statement{.is_single_call = true};
 };

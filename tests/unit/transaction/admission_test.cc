@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 #include <string>
 #include <vector>
@@ -81,7 +82,7 @@ class AdmissionTest : public testing::Test {
     return results;
   }
 
-  ScriptedCluster cluster;
+  ScriptedCluster cluster{1, {.max_inline_step_count = 20}};
   ScriptedClient client{&cluster};
   std::deque<ScriptedClient> clients;
   std::vector<Future<Status>> load_results;
@@ -180,6 +181,66 @@ TEST_F(AdmissionTest, FloodOfTransactionsIsRefusedAtTheirStart) {
   EXPECT_GT(flood.refusal_count, flood.success_count);
 }
 
+// Each transaction starts on another leaf.
+class LateOverloadTest : public AdmissionTest {
+ protected:
+  // Every `period`-th transaction continues with four reads of the overloaded leaf.
+  void StartTransactions(int period) {
+    StartLoad(1500, [this, period](access::DataSession& session) {
+      const bool is_heavy = ++transaction_count % period == 0;
+      session.BeginTransaction(access::Isolation::kReadCommitted);
+      Status status = test_support::RunScript(session, {Get(1, "row")}).status();
+      int read_count = 0;
+      for (; is_heavy && status.ok() && read_count < 4; ++read_count) status = ReadRow(session);
+      if (!status.ok()) ++refusal_counts[read_count];
+      if (status.ok() && is_heavy) ++heavy_success_count;
+      if (status.ok()) status = session.Commit();
+      if (!is_heavy) io::SleepFiber(50ms);
+      return status;
+    });
+    cluster.simulator().RunFor(2s);
+    heavy_success_count = 0;
+    refusal_counts = {};
+    cluster.simulator().RunFor(1s);
+    EXPECT_GT(heavy_success_count, kCapacityPerSecond / 4 * 9 / 10);
+    EXPECT_EQ(refusal_counts[2] + refusal_counts[3] + refusal_counts[4], 0);
+  }
+
+  int transaction_count = 0;
+  int heavy_success_count = 0;
+  std::array<int, 5> refusal_counts{};  // By the number of attempted reads of that leaf.
+};
+
+TEST_F(LateOverloadTest, TransactionsThatAllNeedTheLeafAreRefusedAtTheirStart) {
+  StartTransactions(1);
+  EXPECT_GT(refusal_counts[0], 5 * refusal_counts[1]);
+}
+
+TEST_F(LateOverloadTest, OtherwiseOnlyThoseThatNeedItAreRefusedAtTheirFirstContact) {
+  StartTransactions(2);
+  EXPECT_GT(refusal_counts[1], 20 * refusal_counts[0]);
+}
+
+TEST_F(AdmissionTest, FloodOfScansIsBoundedAndDelaysNoOtherScan) {
+  cluster.GetHost(kLeafId).SetServiceTimes({});
+  ScriptedClient::Steps rows;
+  constexpr int kRowCount = 40;  // Above EngineOptions::max_inline_step_count.
+  for (int i = 0; i < kRowCount; ++i) rows.push_back(Put(3, std::to_string(i), "1"));
+  ASSERT_EQ(Describe(client.Run(rows)), "");
+  cluster.GetHost(kLeafId).SetServiceTimes({.row = kRowCost / kRowCount});
+  StartLoad(1500, [](access::DataSession& session) {
+    return test_support::RunScript(session, {Scan(3)}, {.is_scan = true}).status();
+  });
+  cluster.simulator().RunFor(800ms);
+  const Totals flood = MeasureLoad(500ms);
+  EXPECT_GT(flood.success_count, kCapacityPerSecond / 2 * 8 / 10);
+  EXPECT_LT(flood.max_latency, 500 * kRowCost);
+  for (int i = 0; i < 5; ++i) {
+    const auto other_scan = client.Start({Scan(3)}, {.is_scan = true, .table_version = 2});
+    EXPECT_EQ(client.Wait(other_scan, 10ms).status(), OkStatus());
+  }
+}
+
 TEST_F(AdmissionTest, LockWaitersDoNotFillTheWindow) {
   ScriptedClient holder(&cluster);
   holder.Begin();
@@ -205,6 +266,46 @@ TEST_F(AdmissionTest, InterruptedWriteIsDroppedBeforeItBegins) {
   cluster.SetPaused(kLeafId, false);
   EXPECT_EQ(Describe(client.Wait(write)), "error 1317");
   EXPECT_EQ(Describe(client.Run({Get(0, "row")})), "row=1");
+}
+
+TEST_F(AdmissionTest, ReleaseOfAbandonedSnapshotLeavesNoQueuedPin) {
+  cluster.SetPaused(kLeafId, true);
+  const auto scan = client.Start({Scan(0), Scan(1)}, {.is_scan = true});
+  cluster.simulator().RunFor(10ms);
+  client.session().Interrupt();
+  ASSERT_EQ(Describe(client.Wait(scan)), "error 1317");
+  // The pin, its cancellation and the deferred release all arrive before the first turn.
+  cluster.simulator().RunFor(400ms);
+  cluster.SetPaused(kLeafId, false);
+  cluster.simulator().RunFor(1s);
+  // A leaf keeps pinging a coordinator that has a snapshot.
+  const uint64_t sent_count = cluster.sent_count();
+  cluster.simulator().RunFor(2s);
+  EXPECT_EQ(cluster.sent_count(), sent_count);
+}
+
+TEST_F(AdmissionTest, RollbackRemovesTheQueuedWritesOfItsTransaction) {
+  cluster.HoldMessages(kAggregatorId, kLeafId, MessageType::kWrite);
+  client.Begin();
+  const auto write = client.Start({Put(0, "row", "2")});
+  cluster.simulator().RunFor(10ms);
+  Timestamp transaction = 0;
+  DispatchMessages<ClockHeader, OutcomeRelease, DefineProgram, Write>(
+      cluster.GetFirstHeldPayload(kAggregatorId, kLeafId), [&](const auto& message) {
+        if constexpr (requires { message.call_number; }) transaction = message.transaction;
+      });
+  ASSERT_NE(transaction, 0);
+  std::string rollback;
+  ByteWriter writer(&rollback);
+  EncodeMessage(Rollback{transaction}, writer);
+  cluster.SetPaused(kLeafId, true);
+  cluster.ReleaseMessages(kAggregatorId, kLeafId);
+  cluster.SendPayload(kAggregatorId, kLeafId, rpc::Service::kRequest, rollback);
+  cluster.simulator().RunFor(10ms);
+  cluster.SetPaused(kLeafId, false);
+  EXPECT_EQ(Describe(client.Wait(write)), "error 1317");
+  ScriptedClient other(&cluster, 1);
+  EXPECT_EQ(Describe(other.Wait(other.Start({Put(0, "row", "3")}), 100ms)), "");
 }
 
 TEST_F(AdmissionTest, InterruptionEndsTheWaitForRoom) {

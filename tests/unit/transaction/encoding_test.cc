@@ -128,7 +128,7 @@ TEST(ChangeDecoderTest, RefusesACommitWithAMissingPart) {
 TEST(MessageEncodingTest, CallsAndRepliesHaveTheExpectedBytes) {
   const Call call{1, 2, 3, 4, "s", {{{5, 6}, true, "a"}}, {10, 11}, {13, 14, true}};
   EXPECT_EQ(EncodeToString(Read{call, 7, 8, true, false}),
-            ParseHex("03 16000000 01020304 0173 01 0506 01 0161 0a0b 07 08 01 00 00 0d0e01"));
+            ParseHex("03 17000000 01020304 0173 01 0506 01 0161 0a0b 07 08 01 00 00 0d0e01 00"));
   const WriteCall write{call,
                         7,
                         {8, DeadlockPolicy::kRestartStatement, true, false, 3, 4},

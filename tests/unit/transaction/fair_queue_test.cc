@@ -1,4 +1,4 @@
-#include "transaction/participant/admission/fair_queue.h"
+#include "io/fair_queue.h"
 
 #include <gtest/gtest.h>
 
@@ -14,6 +14,7 @@ namespace twinleaf::transaction {
 namespace {
 
 using namespace std::chrono_literals;
+using io::FairQueue;
 
 class FairQueueTest : public testing::Test {
  protected:
@@ -83,6 +84,17 @@ TEST_F(FairQueueTest, SparseFlowOvertakesBacklogAndSavesNoCredit) {
   int backlog_item_count = 0;
   for (int i = 0; i < 400; ++i) backlog_item_count += RunItem().flow_id.shape == 1 ? 1 : 0;
   EXPECT_NEAR(backlog_item_count, 200, 20);
+}
+
+TEST_F(FairQueueTest, FlowWithoutFreeSlotsIsSkippedAndItsBacklogIncludesTheirTime) {
+  const TestItem& blocked_item = PushItem({1, 1}, 10us);
+  const TestItem& other_item = PushItem({1, 2}, 10us);
+  queue.TakeSlots(*blocked_item.flow, FairQueue::kSlotCount);
+  EXPECT_EQ(&RunItem(), &other_item);
+  EXPECT_FALSE(queue.HasRunnableItem());
+  EXPECT_EQ(queue.ReleaseSlots(*blocked_item.flow, FairQueue::kSlotCount / 4, 64ms), 16ms);
+  EXPECT_GT(queue.backlog().cost, 1ms);
+  EXPECT_EQ(&RunItem(), &blocked_item);
 }
 
 TEST_F(FairQueueTest, PreemptionHardlyChangesTheEstimatedCost) {

@@ -14,15 +14,44 @@ constexpr Duration kStartReportPeriod = std::chrono::milliseconds(10);
 // Bounds the wait of a call whose flow's cost was underestimated.
 constexpr uint64_t kMaxQueuedTickCount = CountTicks(std::chrono::seconds(1));
 constexpr Duration kMaxPause = std::chrono::milliseconds(200);
+// Longer work must not keep the short calls of its flow waiting. It has limits of its own.
+constexpr Duration kMaxResourceUseDuration = std::chrono::milliseconds(200);
+// A turn would hold back the replies of short calls for several such calls.
+constexpr Duration kMinSlowCallCost = std::chrono::microseconds(300);
+// The first yield fetches the short calls that have arrived meanwhile, and the second sends their
+// replies. More could starve the slow call.
+constexpr int kMaxYieldCount = 2;
 // Smaller arguments are bounded by the number of calls.
 constexpr size_t kMaxUnchargedArgumentSize = size_t{4} << 10;
 
 }  // namespace
 
+CallQueue::ResourceUse::ResourceUse(CallQueue* queue, FlowId flow, int max_concurrency)
+    : queue_(*queue),
+      flow_(queue->queue_.FindOrCreateFlow(flow)),
+      slot_count_((FairQueue::kSlotCount + max_concurrency - 1) / max_concurrency),
+      start_time_(queue->shard_.environment.clock->GetMonotonicTime()) {
+  queue_.resource_uses_.push_back(*this);
+  queue_.queue_.TakeSlots(flow_, slot_count_);
+  queue_.SetReady(queue_.queue_.HasRunnableItem());
+}
+
+void CallQueue::ResourceUse::End() {
+  if (!is_linked()) return;
+  queue_.resource_uses_.erase(queue_.resource_uses_.iterator_to(*this));
+  const Duration duration = std::min(
+      queue_.shard_.environment.clock->GetMonotonicTime() - start_time_, kMaxResourceUseDuration);
+  const Duration slot_time = queue_.queue_.ReleaseSlots(flow_, slot_count_, duration);
+  queue_.detector_.AddCall(queue_.queue_.backlog(), slot_time);
+  queue_.SetReady(queue_.queue_.HasRunnableItem());
+}
+
 CallQueue::CallQueue(ShardState* shard)
     : WorkQueue(&shard->environment.loop->GetScheduler(), io::WorkClass::kStatement),
       shard_(*shard),
-      report_timer_(shard->environment.loop) {}
+      report_timer_(shard->environment.loop) {
+  shard_.call_queue = this;
+}
 
 CallQueue::~CallQueue() {
   for (const auto& [id, peer] : shard_.peers) DropPeer(*peer);
@@ -32,9 +61,10 @@ FairQueue::Flow* CallQueue::AdmitCall(Peer& peer, const Header& header) {
   FairQueue::Flow& flow = queue_.FindOrCreateFlow(header.flow);
   const Backlog& backlog = queue_.backlog();
   if (!header.partition || backlog.count < OverloadDetector::kAlwaysAdmittedCount) return &flow;
-  const bool has_room = detector_.AcceptsLongFlows(backlog) ||
-                        (detector_.AcceptsAnyFlow(backlog) &&
-                         (header.flow.is_admitted || !queue_.HasLongBacklog(flow)));
+  const bool has_room =
+      detector_.AcceptsLongFlows(backlog) ||
+      (detector_.AcceptsAnyFlow(backlog) &&
+       (header.flow.is_admitted || header.is_further_part || !queue_.HasLongBacklog(flow)));
   if (has_room && (header.argument_size <= kMaxUnchargedArgumentSize ||
                    !IsMemoryBudgetExceeded(MemoryPriority::kLong))) {
     return &flow;
@@ -48,6 +78,7 @@ void CallQueue::AddEntry(Peer& peer, const Header& header, FairQueue::Flow& flow
   entry->header = header;
   entry->peer = &peer;
   entry->link_id = peer.id;
+  entry->is_counted = !header.is_further_part;
   entry->fencing_token = peer.GetFencingToken(header.request_id);
   entry->arrival = shard_.arrival;
   entry->arrival_tick = tick_count_;
@@ -56,14 +87,14 @@ void CallQueue::AddEntry(Peer& peer, const Header& header, FairQueue::Flow& flow
   queue_.Push(flow, *entry);
   entries_by_peer_[peer.id].push_back(*entry.release());
   ++peer.queued_call_count;
-  SetReady(true);
+  SetReady(queue_.HasRunnableItem());
 }
 
 std::unique_ptr<CallQueue::Entry> CallQueue::TakeEntry(Entry& entry) {
   PeerEntries& entries = entries_by_peer_.at(entry.link_id);
   entries.erase(entries.iterator_to(entry));
   --entry.peer->queued_call_count;
-  SetReady(queue_.backlog().count != 0);
+  SetReady(queue_.HasRunnableItem());
   return std::unique_ptr<Entry>(&entry);
 }
 
@@ -106,7 +137,7 @@ bool CallQueue::HasWindows() const {
 }
 
 CallWindow CallQueue::ComputeWindow(const Entry& entry) const {
-  if (!HasWindows()) return {};
+  if (!HasWindows() || !entry.is_counted) return {};
   return {queue_.ComputeLinkLimit(entry, detector_.GetAllowance()), !detector_.is_overloaded()};
 }
 
@@ -123,9 +154,27 @@ void CallQueue::RefuseCall(Peer& peer, const Header& header) {
   shard_.SendReply(peer, reply);
 }
 
+bool CallQueue::YieldBeforeSlowCall(const Entry& entry) {
+  const bool has_run = std::exchange(has_run_since_yield_, true);
+  if (entry.flow->item_cost() < kMinSlowCallCost) [[likely]] {
+    return false;
+  }
+  // Under overload, the capacity that batching gains matters more.
+  if (!has_run || yield_count_ == kMaxYieldCount || detector_.is_overloaded()) {
+    yield_count_ = 0;
+    return false;
+  }
+  ++yield_count_;
+  has_run_since_yield_ = false;
+  SetReady(false);
+  shard_.environment.loop->DeferFlush([this] { SetReady(queue_.HasRunnableItem()); });
+  return true;
+}
+
 void CallQueue::RunNextUnit() {
   running_backlog_ = queue_.backlog();
   auto& front = static_cast<Entry&>(queue_.GetFront());
+  if (YieldBeforeSlowCall(front)) return;
   Peer& peer = *front.peer;
   shard_.arrival = front.arrival;
   const uint64_t request_id = front.header.request_id;
@@ -175,8 +224,12 @@ void CallQueue::ReportStartedCalls() {
 bool CallQueue::Tick() {
   ++tick_count_;
   const MonotonicTime now = shard_.environment.clock->GetMonotonicTime();
+  while (!resource_uses_.empty() &&
+         now - resource_uses_.front().start_time_ >= kMaxResourceUseDuration) {
+    resource_uses_.front().End();
+  }
   detector_.EndPeriod(queue_.backlog(), now - std::exchange(tick_time_, now));
-  return queue_.backlog().count != 0 || detector_.is_overloaded();
+  return queue_.backlog().count != 0 || !resource_uses_.empty() || detector_.is_overloaded();
 }
 
 }  // namespace twinleaf::transaction

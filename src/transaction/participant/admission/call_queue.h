@@ -13,11 +13,13 @@
 
 #include "base/node_memory.h"
 #include "io/cpu_scheduler.h"
-#include "transaction/participant/admission/fair_queue.h"
+#include "io/fair_queue.h"
 #include "transaction/participant/admission/overload_detector.h"
 #include "transaction/participant/shard_state.h"
 
 namespace twinleaf::transaction {
+
+using io::FairQueue;
 
 // Holds the calls that a shard has received and not begun, and begins them one by one in the turns
 // of the loop's scheduler. All other messages are handled when they arrive, so they overtake these.
@@ -25,6 +27,27 @@ namespace twinleaf::transaction {
 // cancels has had no effect. See docs/internals/admission.md.
 class CallQueue final : private io::WorkQueue {
  public:
+  // While it exists, a begun call uses a resource other than the shard's loop. At most
+  // `max_concurrency` calls of one flow begin to do that, so that the others stay in the queue,
+  // where they are bounded and delay no other flow. A use stops counting after a timeout.
+  class ResourceUse : public boost::intrusive::list_base_hook<> {
+   public:
+    ResourceUse(CallQueue* queue, FlowId flow, int max_concurrency);
+    ResourceUse(const ResourceUse&) = delete;
+    ResourceUse& operator=(const ResourceUse&) = delete;
+    ~ResourceUse() { End(); }
+
+   private:
+    friend class CallQueue;
+
+    void End();
+
+    CallQueue& queue_;
+    FairQueue::Flow& flow_;
+    const int slot_count_;
+    const MonotonicTime start_time_;
+  };
+
   // `shard` must outlive the queue.
   explicit CallQueue(ShardState* shard);
   ~CallQueue() override;
@@ -39,6 +62,7 @@ class CallQueue final : private io::WorkQueue {
       header.partition = message.targets[0].partition.id;
       header.argument_size = message.GetArgumentSize();
     }
+    if constexpr (std::is_same_v<Message, Read>) header.is_further_part = message.is_further_part;
     if (FairQueue::Flow* flow = AdmitCall(peer, header)) {
       AddEntry(peer, header, *flow,
                std::make_unique<TypedEntry<Message, Starter>>(message, std::move(start)));
@@ -62,6 +86,7 @@ class CallQueue final : private io::WorkQueue {
     // Named in a refusal. A request without one is never refused.
     std::optional<PartitionId> partition;
     size_t argument_size = 0;
+    bool is_further_part = false;
   };
 
   struct Entry : FairQueue::Item {
@@ -110,6 +135,8 @@ class CallQueue final : private io::WorkQueue {
   bool HasWindows() const;
   CallWindow ComputeWindow(const Entry& entry) const;
 
+  // Returns whether it has ended the turn, so that no reply waits for the slow call `entry`.
+  bool YieldBeforeSlowCall(const Entry& entry);
   void RunNextUnit() override;
   void HandleUnitCost(Duration cost) override;
   // Sends CallStarted for the calls that have been running for a whole period.
@@ -119,17 +146,33 @@ class CallQueue final : private io::WorkQueue {
   FairQueue queue_;
   OverloadDetector detector_;
   absl::flat_hash_map<PeerId, PeerEntries> entries_by_peer_;
+  boost::intrusive::list<ResourceUse> resource_uses_;  // Those that count, the oldest first.
   uint64_t tick_count_ = 0;
   MonotonicTime tick_time_;
 
   // Of the running unit. It has no flow if it has begun no call.
   std::optional<FlowId> running_flow_id_;
   Backlog running_backlog_;
+  bool has_run_since_yield_ = false;
+  int yield_count_ = 0;  // Since the last slow call.
 
   // The calls that were still running when their unit ended, in this period and the previous one.
   std::vector<StartedCall> started_calls_;
   std::vector<StartedCall> earlier_started_calls_;
   io::Timer report_timer_;
+};
+
+// Encloses each wait of a call's fiber for a read from the disk.
+class DiskWait {
+ public:
+  DiskWait(CallQueue* queue, FlowId flow) : use_(queue, flow, kMaxConcurrency) {}
+
+ private:
+  // Enough for the throughput of a fast disk.
+  static constexpr int kMaxConcurrency = 256;
+
+  CallQueue::ResourceUse use_;
+  io::PhaseScope phase_{Phase::kDiskRead};
 };
 
 }  // namespace twinleaf::transaction

@@ -4,9 +4,11 @@
 #include <cstddef>
 
 #include "base/time.h"
-#include "transaction/participant/admission/fair_queue.h"
+#include "io/fair_queue.h"
 
 namespace twinleaf::transaction {
+
+using io::Backlog;
 
 // Distinguishes a burst, whose queue shrinks, from an overload, whose queue stands, and derives the
 // bounds of a shard's queue from that. Reads no clock.

@@ -1,11 +1,11 @@
-#include "transaction/participant/admission/fair_queue.h"
+#include "io/fair_queue.h"
 
 #include <algorithm>
 #include <cmath>
 
 #include "base/check.h"
 
-namespace twinleaf::transaction {
+namespace twinleaf::io {
 namespace {
 
 constexpr Duration kMinItemCost = std::chrono::microseconds(1);
@@ -55,7 +55,7 @@ FairQueue::Flow& FairQueue::FindOrCreateFlow(FlowId id) {
 
 void FairQueue::EraseIdleFlows() {
   absl::erase_if(flows_, [](const auto& entry) {
-    if (!entry.second.items_.empty()) return false;
+    if (!entry.second.items_.empty() || entry.second.taken_slot_count_ != 0) return false;
     --entry.second.account_->flow_count;
     return true;
   });
@@ -63,68 +63,101 @@ void FairQueue::EraseIdleFlows() {
   next_purge_size_ = std::max(kMinPurgeSize, 2 * flows_.size());
 }
 
-void FairQueue::Push(Flow& flow, Item& item) {
-  if (flow.items_.empty()) {
-    if (flow.account_->flows.members.empty()) busy_accounts_.AddMember(*flow.account_);
-    flow.account_->flows.AddMember(flow);
+void FairQueue::UpdateLevels(Flow& flow) {
+  if (flow.IsRunnable() == flow.is_linked()) return;
+  Account& account = *flow.account_;
+  auto& flows = account.flows.members;
+  if (flow.IsRunnable()) {
+    if (flows.empty()) runnable_accounts_.AddMember(account);
+    return account.flows.AddMember(flow);
   }
+  flows.erase(flows.iterator_to(flow));
+  auto& accounts = runnable_accounts_.members;
+  if (flows.empty()) accounts.erase(accounts.iterator_to(account));
+}
+
+void FairQueue::Push(Flow& flow, Item& item) {
+  if (flow.items_.empty() && flow.account_->backlogged_flow_count++ == 0)
+    ++backlogged_account_count_;
   item.flow = &flow;
   flow.items_.push_back(item);
+  UpdateLevels(flow);
+  if (!item.is_counted) return;
+  ++flow.item_count_;
   ++flow.item_counts_by_link_[item.link_id];
   ++backlog_.count;
-  backlog_.cost += flow.item_cost_;
+  backlog_.cost += flow.GetItemDelay();
 }
 
 FairQueue::Item& FairQueue::GetFront() {
-  TL_CHECK(!busy_accounts_.members.empty());
-  auto& account = static_cast<Account&>(*busy_accounts_.members.begin());
+  TL_CHECK(HasRunnableItem());
+  auto& account = static_cast<Account&>(*runnable_accounts_.members.begin());
   return static_cast<Flow&>(*account.flows.members.begin()).items_.front();
 }
 
 void FairQueue::PopFront() {
   Item& item = GetFront();
-  const Flow& flow = *item.flow;
+  Flow& flow = *item.flow;
   UnlinkItem(item);
   Level& flows = flow.account_->flows;
   flows.ChargeFirstMember(flow.item_cost_ / (flow.is_admitted_ ? kAdmittedWeight : 1),
                           !flow.items_.empty());
-  busy_accounts_.ChargeFirstMember(flow.item_cost_, !flows.members.empty());
+  runnable_accounts_.ChargeFirstMember(flow.item_cost_, !flows.members.empty());
+  if (item.is_counted && flow.item_slot_time_ != Duration::zero())
+    ChangeEstimate(flow, flow.item_slot_time_, -flow.item_slot_time_ / kCostSampleDivisor);
 }
 
 void FairQueue::Remove(Item& item) {
-  Flow& flow = *item.flow;
   UnlinkItem(item);
-  if (!flow.items_.empty()) return;
-  auto& flows = flow.account_->flows.members;
-  flows.erase(flows.iterator_to(flow));
-  if (flows.empty()) busy_accounts_.members.erase(flows.s_iterator_to(*flow.account_));
+  UpdateLevels(*item.flow);
 }
 
 void FairQueue::UnlinkItem(Item& item) {
   Flow& flow = *item.flow;
   flow.items_.erase(flow.items_.iterator_to(item));
+  if (flow.items_.empty() && --flow.account_->backlogged_flow_count == 0)
+    --backlogged_account_count_;
+  if (!item.is_counted) return;
+  --flow.item_count_;
   const auto link = flow.item_counts_by_link_.find(item.link_id);
   if (--link->second == 0) flow.item_counts_by_link_.erase(link);
   --backlog_.count;
-  backlog_.cost -= flow.item_cost_;
+  backlog_.cost -= flow.GetItemDelay();
   TL_CHECK((backlog_.count == 0) == (backlog_.cost == Duration::zero()));
+}
+
+void FairQueue::ChangeEstimate(Flow& flow, Duration& estimate, Duration change) {
+  estimate += change;
+  backlog_.cost += change * static_cast<int64_t>(flow.item_count_);
 }
 
 void FairQueue::RecordCost(Flow& flow, Duration cost) {
   const Duration sample = std::clamp(cost, kMinItemCost, kMaxCostSampleFactor * flow.item_cost_);
-  const Duration change = (sample - flow.item_cost_) / kCostSampleDivisor;
-  flow.item_cost_ += change;
-  backlog_.cost += change * std::ssize(flow.items_);
+  ChangeEstimate(flow, flow.item_cost_, (sample - flow.item_cost_) / kCostSampleDivisor);
+}
+
+void FairQueue::TakeSlots(Flow& flow, int count) {
+  flow.taken_slot_count_ += count;
+  UpdateLevels(flow);
+}
+
+Duration FairQueue::ReleaseSlots(Flow& flow, int count, Duration held_duration) {
+  TL_CHECK(count <= flow.taken_slot_count_);
+  // Slots that were taken beyond kSlotCount have prolonged each other.
+  const Duration slot_time = held_duration * count / std::max(flow.taken_slot_count_, kSlotCount);
+  ChangeEstimate(flow, flow.item_slot_time_, slot_time / kCostSampleDivisor);
+  TakeSlots(flow, -count);
+  return slot_time;
 }
 
 size_t FairQueue::CountCompetitors(const Flow& flow) const {
-  return busy_accounts_.members.size() * flow.account_->flows.members.size();
+  return backlogged_account_count_ * flow.account_->backlogged_flow_count;
 }
 
 uint32_t FairQueue::ComputeLinkLimit(const Item& item, Backlog allowance) const {
   const Flow& flow = *item.flow;
-  const auto flow_size = static_cast<double>(flow.items_.size());
-  const std::chrono::duration<double, Duration::period> item_cost = flow.item_cost_;
+  const auto flow_size = static_cast<double>(flow.item_count_);
+  const std::chrono::duration<double, Duration::period> item_cost = flow.GetItemDelay();
   const size_t flow_count = CountCompetitors(flow);
   const double flow_limit =
       std::max(DivideAllowance(static_cast<double>(allowance.count), flow_size,
@@ -137,7 +170,7 @@ uint32_t FairQueue::ComputeLinkLimit(const Item& item, Backlog allowance) const 
 }
 
 bool FairQueue::HasLongBacklog(const Flow& flow) const {
-  return !flow.items_.empty() && flow.items_.size() * CountCompetitors(flow) >= backlog_.count / 2;
+  return flow.item_count_ * CountCompetitors(flow) >= backlog_.count / 2;
 }
 
-}  // namespace twinleaf::transaction
+}  // namespace twinleaf::io
