@@ -119,6 +119,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Temporary tables are on the leaves, but not in the catalog](design/temporary-tables.md)
 - [Where the time goes at full size, in release 0.4.1](design/time-at-full-size-0.4.1.md)
 - [Time by phase](design/time-by-phase.md)
+- [Where the time goes on one machine, during the work on release 0.5.0](design/time-on-one-machine-0.5.0.md)
 - [TLS records without libssl, and why that was reverted](design/tls-records.md)
 - [The structure of the transaction engine](design/transaction-engine-structure.md)
 - [Typed log records and close records](design/typed-log-records.md)

@@ -37,7 +37,7 @@ woken. The leaf sends that length. The aggregator takes the remainder above the 
 lengths can explain it. For the three delays of 250 ms above, real processes now give 251.9 ms of `lock_wait`, 255.2 ms of `replication` and 250.2 ms of `leaf_queue`.
 
 **What it misses.** A thread that sleeps in `epoll_pwait2`, is woken in time and then waits for a core cannot see that wait, so it counts as `network`. With the server
-threads competing for cores with compilers, a read had 1.4 ms of `network` on loopback. It still counts against the right leaf. The leaf's own metrics have no round
+threads competing for cores with compilers, a read had 1.4 ms of `network` on loopback. It still counts against the right leaf. So does a part of the time until a busy loop sends its output, as [the first table](time-on-one-machine-0.5.0.md) shows. The leaf's own metrics have no round
 trip to compare with, and add half of the unpolled time to each request, which is right on average for arrivals that do not depend on the replies.
 
 ## Naming a slow leaf
