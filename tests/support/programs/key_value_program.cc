@@ -21,6 +21,12 @@ Status WriteRow(access::ProgramContext& context, std::string_view key, std::stri
   return context.FlushOutputIfFull();
 }
 
+class EvenValueFilter final : public access::RowFilter {
+ public:
+  bool MayMatch(std::string_view value) override { return std::stoll(std::string(value)) % 2 == 0; }
+  size_t GetMemorySize() const override { return sizeof(*this); }
+};
+
 std::unique_ptr<Cursor> OpenCursor(access::PartitionAccess& partition, Kind kind,
                                    std::string_view prefix) {
   const ScanDirection direction =
@@ -29,8 +35,9 @@ std::unique_ptr<Cursor> OpenCursor(access::PartitionAccess& partition, Kind kind
   if (kind < Kind::kScanShared) return partition.Scan(MakePrefixRange(prefix), direction);
   return partition.ScanAndLock(
       MakePrefixRange(prefix), direction,
-      {kind == Kind::kScanShared ? LockMode::kShared : LockMode::kExclusive,
-       kind == Kind::kScanForUpdateNoWait ? LockWait::kNoWait : LockWait::kWait});
+      {.mode = kind == Kind::kScanShared ? LockMode::kShared : LockMode::kExclusive,
+       .wait = kind == Kind::kScanForUpdateNoWait ? LockWait::kNoWait : LockWait::kWait,
+       .filter = kind == Kind::kScanEvenForUpdate ? std::make_shared<EvenValueFilter>() : nullptr});
 }
 
 Status RunStep(access::ProgramContext& context, access::PartitionAccess& partition, Kind kind,

@@ -30,6 +30,7 @@ struct Step {
     kScanShared,
     kScanForUpdate,
     kScanBackwardForUpdate,
+    kScanEvenForUpdate,  // Its lock has a filter, which matches the even values.
     kScanForUpdateNoWait,
     // These lock `key` exclusively. The last two return the new value.
     kPut,

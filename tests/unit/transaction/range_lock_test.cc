@@ -9,6 +9,7 @@
 #include "access/retry_reason.h"
 #include "base/errors.h"
 #include "tests/unit/transaction/scripted_cluster.h"
+#include "transaction/participant/locks/lock_table.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -150,6 +151,37 @@ TEST_F(RangeLockTest, PreparedTransactionKeepsRangeAcrossFailover) {
   EXPECT_EQ(Describe(first_.Wait(commit)), "ok");
   EXPECT_EQ(Describe(third_.Wait(insertion)), "");
   EXPECT_EQ(cluster_.CountMetadata(MetadataKind::kRangeLocks), 0);
+}
+
+TEST_F(RangeLockTest, FailoverKeepsAFilteredRangeAndAnotherTransactionsKeyInIt) {
+  EXPECT_TRUE(first_.Run({LockRange(Kind::kScanEvenForUpdate), Put(1, "first", "1")}).ok());
+  EXPECT_TRUE(second_.Run({Put(0, "k5", "5"), Put(1, "second", "1")}).ok());
+  cluster_.SetLogPaused(1, true);
+  const Future<Status> first_commit = first_.StartCommit();
+  const Future<Status> second_commit = second_.StartCommit();
+  cluster_.simulator().RunFor(50ms);
+  cluster_.FailOver(0, 2, ScriptedCluster::PendingRecords::kKept);
+  cluster_.simulator().RunFor(50ms);
+  const PendingRows insertion = StartBlocked(third_, Put(0, "k8", "8"));
+  cluster_.SetLogPaused(1, false);
+  EXPECT_EQ(Describe(first_.Wait(first_commit)), "ok");
+  EXPECT_EQ(Describe(second_.Wait(second_commit)), "ok");
+  EXPECT_EQ(Describe(third_.Wait(insertion)), "");
+  EXPECT_EQ(Describe(third_.Run({LockRange()})), "k2=2 k4=4 k5=5 k6=6 k8=8");
+}
+
+TEST(LockTableTest, ARecoveredKeyOutlastsTheRecoveredRangeThatIncludesIt) {
+  constexpr access::LockMode kMode = access::LockMode::kExclusive;
+  LockTable locks;
+  LockOwner scanner;
+  LockOwner writer;
+  LockOwner other;
+  locks.GrantRange(scanner, MakePrefixRange("k"), kMode);
+  locks.RestoreKey(writer, "k5", kMode);
+  locks.ReleaseAll(scanner);
+  EXPECT_FALSE(locks.Acquire(other, "k5", kMode, access::LockWait::kNoWait));
+  locks.ReleaseAll(writer);
+  EXPECT_TRUE(locks.Acquire(other, "k5", kMode, access::LockWait::kNoWait));
 }
 
 TEST_F(RangeLockTest, NoWaitSucceedsWhileDecisionOfAcknowledgedCommitIsInFlight) {
