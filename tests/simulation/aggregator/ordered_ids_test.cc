@@ -206,6 +206,26 @@ TEST_F(OrderedIdsTest, IdsNeverRepeatWhileTheModeChangesAndPairsFail) {
   }
 }
 
+// The starts are in the large stripes of all eight allocators.
+TEST_F(OrderedIdsTest, EachModeContinuesAboveTheIdsOfTheOther) {
+  StartSqlCluster({.partition_count = 16});
+  const std::unique_ptr<TestClient> clients[] = {Connect(0), Connect(1)};
+  for (uint64_t stripe = 16; stripe < 24; ++stripe) {
+    for (const auto& [old_mode, new_mode] :
+         {std::pair("ORDERED", "UNORDERED"), std::pair("UNORDERED", "ORDERED")}) {
+      Execute(
+          fmt::format("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, account INT) "
+                      "AUTO_INCREMENT = {} AUTO_INCREMENT_MODE = {}",
+                      (stripe << 20) + 20'000, old_mode));
+      const uint64_t deleted_id = GenerateId(*clients[0]);
+      Execute("DELETE FROM t");
+      Execute(fmt::format("ALTER TABLE t AUTO_INCREMENT_MODE = {}", new_mode));
+      EXPECT_EQ(GenerateId(*clients[1]), deleted_id + 1) << stripe << " " << new_mode;
+      Execute("DROP TABLE t");
+    }
+  }
+}
+
 TEST_F(OrderedIdsTest, AFrozenLeafBrieflyDelaysOtherPairsAndKeepsTheOrder) {
   for (int run = 0; run < 10; ++run) {
     SCOPED_TRACE(run);
