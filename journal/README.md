@@ -71,6 +71,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Finding the connection that holds a lock](design/lock-diagnostics.md)
 - [A quorum for the expiry of a table lock](design/lock-expiry-quorum.md)
 - [Locking in key order](design/lock-order.md)
+- [Promised locks](design/lock-promises.md)
 - [Lock scheduling and handover](design/lock-scheduling.md)
 - [The log archive](design/log-archive.md)
 - [Retaining and reading the log](design/log-retention.md)

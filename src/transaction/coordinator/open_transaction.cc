@@ -5,6 +5,7 @@
 
 #include "base/cluster_version.h"
 #include "base/errors.h"
+#include "transaction/protocol/lock_promise.h"
 
 namespace twinleaf::transaction {
 
@@ -69,6 +70,13 @@ void OpenTransaction::AddBranches(const Request& request) {
   }
 }
 
+void OpenTransaction::AddLockPromises(const Request& request, MonotonicTime send_time) {
+  if (router_->transport().GetClusterVersion() < cluster_version::kPeakLoad) return;
+  for (const PartitionId partition : request.partitions) {
+    promise_end_times_[partition] = send_time + kLockPromiseDuration;
+  }
+}
+
 Link* OpenTransaction::FindBranchLink(PartitionId partition) const {
   const auto entry = branch_links_.find(partition);
   return entry == branch_links_.end() ? nullptr : entry->second;
@@ -100,11 +108,8 @@ void OpenTransaction::UndoCalls(uint64_t first_call_number, bool releases_locks)
   }
 }
 
-void OpenTransaction::AddParticipants(CommitRound& round,
-                                      std::optional<PartitionId> excluded) const {
-  for (const auto& [partition, link] : branch_links_) {
-    if (partition != excluded) round.AddParticipant(partition, link);
-  }
+void OpenTransaction::AddParticipants(CommitRound& round) const {
+  for (const auto& [partition, link] : branch_links_) round.AddParticipant(partition, link);
 }
 
 // A replaced primary can still have its lease, and would confirm locks that have passed on.
@@ -137,16 +142,30 @@ Status OpenTransaction::CheckCoordinatorLocation() const {
                    "A leaf cannot coordinate a commit in both its own pair and another");
 }
 
-Status OpenTransaction::CheckLocks(std::optional<PartitionId> confirmed,
-                                   StatementWaiter* waiter) const {
+Status OpenTransaction::CheckLocks(std::optional<PartitionId> confirmed, StatementWaiter* waiter) {
   TL_RETURN_IF_ERROR(CheckPrimaries());
-  return RunLockValidation(confirmed, /*ends_branches=*/false, waiter);
+  const MonotonicTime now = router_->clock().GetMonotonicTime();
+  const auto needs_validation = [&](PartitionId partition, MonotonicTime time) {
+    const auto promise = promise_end_times_.find(partition);
+    return partition != confirmed &&
+           (promise == promise_end_times_.end() || promise->second <= time);
+  };
+  if (std::ranges::none_of(
+          branch_links_, [&](const auto& branch) { return needs_validation(branch.first, now); })) {
+    return OkStatus();
+  }
+  // The same round trip renews the promises that are about to expire.
+  CommitRound round(router_, waiter, start_timestamp_);
+  for (const auto& [partition, link] : branch_links_) {
+    if (needs_validation(partition, now + kLockPromiseDuration / 2))
+      round.AddParticipant(partition, link);
+  }
+  TL_RETURN_IF_ERROR(RunLockValidation(round, /*ends_branches=*/false));
+  for (const Request& request : round.requests()) AddLockPromises(request, now);
+  return OkStatus();
 }
 
-Status OpenTransaction::RunLockValidation(std::optional<PartitionId> excluded, bool ends_branches,
-                                          StatementWaiter* waiter) const {
-  CommitRound round(router_, waiter, start_timestamp_);
-  AddParticipants(round, excluded);
+Status OpenTransaction::RunLockValidation(CommitRound& round, bool ends_branches) const {
   for (Request& request : round.requests()) {
     router_->StartRequest(request);
     request.link->channel.Send(
@@ -171,7 +190,9 @@ Status OpenTransaction::StageBranches(StatementWaiter* waiter) const {
 Status OpenTransaction::Commit(StatementWaiter* waiter) {
   if (!has_writes_) {
     TL_RETURN_IF_ERROR(CheckPrimaries());
-    return RunLockValidation(std::nullopt, /*ends_branches=*/true, waiter);
+    CommitRound round(router_, waiter, start_timestamp_);
+    AddParticipants(round);
+    return RunLockValidation(round, /*ends_branches=*/true);
   }
   TL_RETURN_IF_ERROR(CheckCoordinatorLocation());
   for (const UsedLink& used : links_) router_->WaitForPrepareCapacity(*used.link);

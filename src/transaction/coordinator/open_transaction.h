@@ -35,14 +35,18 @@ class OpenTransaction {
   // Notes the branches that the reply of `request` lists.
   void AddBranches(const Request& request);
 
+  // Notes that `request`, which was sent at `send_time` or later, has confirmed those branches.
+  void AddLockPromises(const Request& request, MonotonicTime send_time);
+
   // Returns the link of the branch on `partition`, or null.
   Link* FindBranchLink(PartitionId partition) const;
 
   // Returns errors::kRetryable if a link has failed since the transaction first used it.
   Status CheckLinks() const;
-  // Asks the primaries of all branches but that on `confirmed`. OK means that the transaction has
-  // kept its locks until this call; any other result is errors::kRetryable.
-  Status CheckLocks(std::optional<PartitionId> confirmed, StatementWaiter* waiter) const;
+  // Asks the primaries of the branches whose promises have expired, except that on `confirmed`. OK
+  // means that nothing has used the transaction's locks until this call; any other result is
+  // errors::kRetryable.
+  Status CheckLocks(std::optional<PartitionId> confirmed, StatementWaiter* waiter);
 
   // Returns the lowest partition with a branch. There must be one.
   PartitionId GetAnchor() const { return branch_links_.begin()->first; }
@@ -89,15 +93,16 @@ class OpenTransaction {
   void SendRollbacks();
   // Returns errors::kRetryable unless all shards have staged their large branches.
   Status StageBranches(StatementWaiter* waiter) const;
-  // Sends ValidateLocks for all branches but that on `excluded`, and waits for the replies.
-  Status RunLockValidation(std::optional<PartitionId> excluded, bool ends_branches,
-                           StatementWaiter* waiter) const;
-  void AddParticipants(CommitRound& round, std::optional<PartitionId> excluded = {}) const;
+  // Sends ValidateLocks to the participants of `round`, and waits for the replies.
+  Status RunLockValidation(CommitRound& round, bool ends_branches) const;
+  void AddParticipants(CommitRound& round) const;
 
   Router* router_;
   const Timestamp start_timestamp_;
   absl::InlinedVector<UsedLink, 4> links_;
   absl::btree_map<PartitionId, Link*> branch_links_;
+  // See protocol/lock_promise.h.
+  absl::btree_map<PartitionId, MonotonicTime> promise_end_times_;
   bool has_writes_ = false;
   bool needs_staging_ = false;
 };

@@ -193,6 +193,7 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
     // Transactions that share a row must not miss each other's later updates.
     message.keeps_unchanged_rows = isolation_ != access::Isolation::kReadCommitted ||
                                    !state_.transaction->increment_partitions.empty();
+    const MonotonicTime send_time = router_->clock().GetMonotonicTime();
     for (Request& request : batch.requests()) {
       state_.transaction->AddCall(request.link, last_call_number_);
       state_.SendCall(invocation, message, request);
@@ -207,7 +208,9 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
         continue;
       }
       TL_RETURN_IF_ERROR(AddWriteReply(request, invocation.GetRefusedPartition(request)));
-      if (request.status.ok()) result.TakeOutputs(last_call_number_, request);
+      if (!request.status.ok()) continue;
+      if (is_in_transaction_) state_.transaction->AddLockPromises(request, send_time);
+      result.TakeOutputs(last_call_number_, request);
     }
     TL_RETURN_IF_ERROR(status);
     if (refused) TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(*refused, retry));

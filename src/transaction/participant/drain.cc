@@ -64,6 +64,7 @@ class Drain {
     partition_.drain().max_start_timestamp = 1;  // Below every transaction.
     for (const BranchPointer& branch : ListBranches()) {
       if (branch->is_prepared()) continue;
+      partition_.NoteLostLocks();
       shard_.branches.EndBranch(*branch, MakeLostBranchError(partition_.id()));
     }
     // A snapshot outlives the move if it is sealed, below a ceiling that has been logged here.

@@ -24,6 +24,8 @@ struct Safeguards {
   bool checks_commit_dependency = true;
   // An increment is admitted only if it fits beside the undecided increments of its key.
   bool counts_undecided_increments = true;
+  // A lost lock is not used again until its promise has expired.
+  bool keeps_lock_promises = true;
   // A table lock refuses the programs of the aggregators that its holder cannot reach, and waits
   // for their open transactions.
   bool fences_unreachable_aggregators = true;

@@ -92,6 +92,7 @@ void RaiseSchemaBarriers(ShardState& shard, Peer& peer,
   }
   for (const auto& partition : partitions) {
     if (!WaitForOlderBranches(shard, *partition, *request, operation)) return;
+    partition->WaitForLockPromises();
     if (!partition->is_writable()) return operation.RefuseRequest(partition->id());
     if (deletions->empty() ||
         (load_id != 0 && std::exchange(partition->last_ingested_load_id, load_id) == load_id)) {

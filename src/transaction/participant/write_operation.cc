@@ -101,6 +101,7 @@ Status WriteOperation::RunProgram(TargetState& target) {
     shard_.write_throttle.DelayWrite(
         size, [&] { return shard_.log->IsCatchUpTooSlow() && branch.interruption.ok(); });
   }
+  if (shard_.options.safeguards.keeps_lock_promises) branch.partition->WaitForLockPromises();
   target.output_memory = context.TakeOutputMemory();
   target.dependency_lsn = context.dependency_lsn();
   write_conflicts_ += context.spilled_write_conflicts();

@@ -732,10 +732,11 @@ TEST_F(ReferenceRepairTest, WaitsForAWriteThatIsPreparedInItsSource) {
     ASSERT_EQ(client->ReadAnswer(), "OK");
     cluster_->RunFor(100ms);
     for (SimulatedNode* leaf : first_pair) leaf->Kill();
-    RestartNode(GetCoordinator());
+    // A broken connection would still deliver a random part of its data, which has the decision.
     for (const SimulatedNode* leaf : cluster_->leaves()) {
-      cluster_->fabric().BreakConnections(GetCoordinator().name(), leaf->name());
+      cluster_->fabric().StallConnections(GetCoordinator().name(), leaf->name());
     }
+    RestartNode(GetCoordinator());
     cluster_->fabric().Heal();
     LoseSecondLeaf();
     SubmitForce();

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
+#include "transaction/protocol/lock_promise.h"
 
 // A transaction that has lost a lock gets no further answer, and does not commit.
 namespace twinleaf::transaction {
@@ -100,6 +101,74 @@ TEST_F(LostLockTest, LockOutlastsAFailoverWhileAWriteElsewhereIsBeingPrepared) {
   ASSERT_EQ(Describe(successor.Run({Get(1, "a")})), "");
   cluster.ReleaseMessages(kHolderAggregator, ScriptedCluster::GetLeafId(1));
   EXPECT_EQ(Describe(holder.Wait(commit)), "error 1213");
+}
+
+TEST_F(LostLockTest, PromisedLocksNeedNoValidation) {
+  const NodeId leaf_id = ScriptedCluster::GetLeafId(0);
+  ASSERT_EQ(Describe(holder.Run({Put(1, "a", "1"), kLockStep})), "");
+  ASSERT_EQ(Describe(holder.Run({kLockStep})), "");
+  cluster.HoldMessages(kHolderAggregator, leaf_id, MessageType::kValidateLocks);
+  EXPECT_EQ(Describe(holder.Wait(holder.Start({Put(1, "b", "1")}), 10ms)), "");
+  EXPECT_FALSE(cluster.HasHeldMessages(kHolderAggregator, leaf_id));
+
+  cluster.simulator().RunFor(kLockPromiseDuration);
+  const auto write = holder.Start({Put(1, "c", "1")});
+  cluster.simulator().RunFor(5ms);
+  EXPECT_FALSE(write->has_value());
+  cluster.ReleaseMessages(kHolderAggregator, leaf_id);
+  EXPECT_EQ(Describe(holder.Wait(write)), "");
+
+  // The validation has renewed the promise.
+  cluster.HoldMessages(kHolderAggregator, leaf_id, MessageType::kValidateLocks);
+  EXPECT_EQ(Describe(holder.Wait(holder.Start({Put(1, "d", "1")}), 10ms)), "");
+}
+
+enum class LockLoss { kLinkFailure, kFailover };
+
+// Takes the lock from a holder that does not learn of it. Returns what the holder reads in another
+// partition as soon as a successor has used the lock and written there.
+std::string ReadAfterLockLoss(uint64_t seed, LockLoss loss, bool keeps_lock_promises) {
+  EngineOptions options;
+  options.safeguards.keeps_lock_promises = keeps_lock_promises;
+  ScriptedCluster cluster(seed, options);
+  ScriptedClient holder(&cluster, 0);
+  ScriptedClient successor(&cluster, 1);
+  const NodeId leaf_id = ScriptedCluster::GetLeafId(0);
+  for (ScriptedClient* client : {&holder, &successor}) {
+    EXPECT_EQ(Describe(client->Run({Get(0, "a"), Get(1, "a"), Get(2, "a")})), "");
+  }
+  cluster.simulator().RunFor(100ms);
+  // The promise lasts as long as it can.
+  cluster.GetHost(kHolderAggregator).SetClockRate(0.92);
+  holder.Begin();
+  EXPECT_EQ(Describe(holder.Run({kLockStep})), "");
+  if (loss == LockLoss::kLinkFailure) {
+    // The leaf treats this message as it does the end of a link.
+    std::string reset;
+    ByteWriter writer(&reset);
+    EncodeMessage(Reset{}, writer);
+    cluster.SendPayload(kHolderAggregator, leaf_id, rpc::Service::kRequest, reset);
+  } else {
+    // Otherwise the successor would wait for its clock to pass the predecessor's ceiling.
+    cluster.GetHost(ScriptedCluster::GetLeafId(2)).ShiftWallClock(5s);
+    cluster.SetMapWithheld(kHolderAggregator, true);
+    cluster.FailOver(0, 2, PendingRecords::kKept);
+  }
+  successor.Begin();
+  EXPECT_EQ(Describe(successor.Run({kLockStep})), "");
+  EXPECT_EQ(Describe(successor.Commit()), "ok");
+  EXPECT_EQ(Describe(successor.Run({Put(1, "a", "1")})), "");
+  return Describe(holder.Run({Get(1, "a")}));
+}
+
+TEST(LockPromiseTest, LostLockIsNotUsedWhileItsHolderReliesOnThePromise) {
+  for (const LockLoss loss : {LockLoss::kLinkFailure, LockLoss::kFailover}) {
+    for (uint64_t seed = 1; seed <= 5; ++seed) {
+      EXPECT_EQ(ReadAfterLockLoss(seed, loss, /*keeps_lock_promises=*/true), "error 1213");
+    }
+  }
+  EXPECT_EQ(ReadAfterLockLoss(1, LockLoss::kLinkFailure, /*keeps_lock_promises=*/false), "a=1");
+  EXPECT_EQ(ReadAfterLockLoss(1, LockLoss::kFailover, /*keeps_lock_promises=*/false), "a=1");
 }
 
 // `holder` has a user-level lock from the first map, which then passes to `successor`.

@@ -11,6 +11,7 @@
 #include "rpc/messenger.h"
 #include "tests/support/simulated_storage/memory_row_store.h"
 #include "topology/change_log_state.h"
+#include "transaction/protocol/lock_promise.h"
 #include "transaction/recovery/withdrawal_registry.h"
 
 namespace twinleaf::transaction {
@@ -206,7 +207,8 @@ ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options)
   }
   for (const auto& node : nodes_) AddToMap(*node);
   for (PartitionId id = 0; id < kPartitionCount; ++id) StartPrimary(id, id % kLeafCount);
-  simulator_.RunFor(1000us);
+  // A new primary finishes no write before kLockReuseDelay.
+  simulator_.RunFor(kLockReuseDelay + 1000us);
 }
 
 ScriptedCluster::~ScriptedCluster() {

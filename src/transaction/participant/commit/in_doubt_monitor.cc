@@ -47,6 +47,7 @@ void InDoubtMonitor::HandlePeerLost(const Peer& peer) {
     if (branch->is_prepared()) {
       LimitResolutionDelay(*branch, kRetryTickCount);
     } else {
+      if (!branch->is_autocommit) branch->partition->NoteLostLocks();
       finalizer_->AbortBranch(branch);
     }
   }

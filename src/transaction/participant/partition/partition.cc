@@ -1,6 +1,9 @@
 #include "transaction/participant/partition/partition.h"
 
 #include "base/errors.h"
+#include "io/fiber.h"
+#include "io/phase_timer.h"
+#include "transaction/protocol/lock_promise.h"
 
 namespace twinleaf::transaction {
 
@@ -35,6 +38,21 @@ bool Partition::WaitForCeiling(Timestamp timestamp) {
   RaiseCeiling(timestamp);
   pipeline_.WaitUntilCommittedUnderLease(limits_.ceiling_lsn());
   return timestamp <= limits_.committed_ceiling();
+}
+
+void Partition::NoteLostLocks() { lock_loss_time_ = clock_->GetMonotonicTime(); }
+
+void Partition::WaitForLockPromises() {
+  if (!lock_loss_time_) [[likely]] {
+    return;
+  }
+  const MonotonicTime loss_time = *lock_loss_time_;
+  const io::PhaseScope phase(Phase::kLockWait);
+  for (Duration delay{};
+       (delay = loss_time + kLockReuseDelay - clock_->GetMonotonicTime()) > Duration::zero();) {
+    io::SleepFiber(delay);
+  }
+  if (lock_loss_time_ == loss_time) lock_loss_time_.reset();
 }
 
 Reply::Partition Partition::DescribePosition(std::string_view output) const {

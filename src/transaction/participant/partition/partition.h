@@ -2,6 +2,7 @@
 #define TWINLEAF_TRANSACTION_PARTICIPANT_PARTITION_PARTITION_H_
 
 #include <algorithm>
+#include <optional>
 #include <string_view>
 
 #include "replication/replicated_log.h"
@@ -67,6 +68,12 @@ class Partition {
   // that cannot be established.
   bool WaitForCeiling(Timestamp timestamp);
 
+  // Must be called when an unprepared branch ends without its coordinator's knowledge.
+  void NoteLostLocks();
+  // Suspends the fiber until the promises of all locks that are lost by now have expired, including
+  // those of earlier primaries. Whatever has got such a lock must not have an effect before that.
+  void WaitForLockPromises();
+
   // Returns the partition's entry of a reply.
   Reply::Partition DescribePosition(std::string_view output = {}) const;
 
@@ -119,6 +126,8 @@ class Partition {
   storage::RowStore* store_;
   const HybridClock* clock_;
   const MonotonicTime start_time_ = clock_->GetMonotonicTime();
+  // Empty once the promises of the lost locks have expired.
+  std::optional<MonotonicTime> lock_loss_time_ = start_time_;
 
   CommitPipeline pipeline_{id_, log_};
   TimestampLimits limits_{metadata()};
