@@ -77,6 +77,23 @@ all aggregators, as a change of an account does, and warns of those that do not 
 Of two handlers for classes that both match, such as `NOT FOUND` and `SQLWARNING` for an empty `SELECT ... INTO`, the first declared wins.
 The first version ranked the classes.
 
+The function of Icinga DB found what the generated programs could not, since they have only numeric variables. A parameter ranks like a
+literal among collations, so a string variable is wrapped in a cast, which ranks like a column. The first version left out `ENUM` and `SET`,
+and their comparison with a literal of another collation got error 1267.
+
+## Measurements
+
+One aggregator thread and one pair ran on 8 cores that builds also used, with the logs on a shared disk. Each figure has three alternating runs.
+
+| Work | Result |
+|---|---|
+| A `WHILE` loop with two assignments, 300,000 times | 0.73 to 0.75 s, or 0.8 µs for each expression |
+| `SUM(f(id))` over 38,400 rows, with `RETURN n + 1` | 115 to 122 ms, or 3.1 µs for each call; `SUM(id + 1)` takes 2 to 3 ms on the leaves |
+| A checkout of one hot product from `mysqlslap`, 1 connection | 494 to 608/s as six statements; 262, 757 and 774/s as one `CALL` |
+| The same with 16 connections | 607 to 749/s as six statements; 684 to 777/s as one `CALL` |
+
+The checkout figures vary too much to show a gain, and the client was on loopback, where a round trip costs little. They need a quiet machine.
+
 ## Open
 
 - A function that reads tables and is not `DETERMINISTIC` makes its statement pin a snapshot of all partitions.

@@ -43,8 +43,7 @@ StatusOr<Expression> BindProgramVariable(const sql::Expression& node) {
   TL_ASSIGN_OR_RETURN(const Collation default_collation, FindCollation(node.text));
   TL_ASSIGN_OR_RETURN(const DataType type, ResolveTypeName(*node.type, default_collation));
   Expression parameter = expression::MakeParameter(node.parameter_index, type);
-  if (!type.IsString() || type.HasMembers()) return parameter;
-  return ConvertToCollation(parameter, type.collation);
+  return type.IsString() ? ConvertToCollation(parameter, type.collation) : parameter;
 }
 
 }  // namespace

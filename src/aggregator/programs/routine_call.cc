@@ -109,14 +109,12 @@ Status RunWithFreeStack(absl::FunctionRef<Status()> run, RoutineFrame& frame, Se
   Status status;
   io::FiberEvent finished;
   io::FiberGroup fibers(session.thread().environment().loop);
-  const io::TimeSlice caller_slice = std::exchange(session.time_slice(), {});
   fibers.Start([&, timer = io::FindPhaseTimer()] {
     const io::PhaseTimerScope timer_scope(timer);
     status = run();
     finished.Notify();
   });
   finished.Wait();
-  session.time_slice() = caller_slice;
   return status;
 }
 

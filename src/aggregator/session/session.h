@@ -248,8 +248,6 @@ class Session final : public expression::SessionAccess,
   Status RunNestedStatement(const ResultWriter* result, absl::FunctionRef<Status()> execute);
   // CheckInterrupt() between two such statements.
   Status CheckProgramInterrupt();
-  // It measures the run time of one fiber.
-  io::TimeSlice& time_slice() { return time_slice_; }
 
   // Whether strings of the running statement were changed by conversion from latin1.
   bool has_converted_text() const { return has_converted_text_; }

@@ -51,6 +51,10 @@ CREATE PROCEDURE types() BEGIN
   SELECT d / 3, LENGTH(c), e + 0, day + INTERVAL 1 YEAR, b = 'ab', c = 'A', JSON_EXTRACT(j, '$.a[1]'), u + 1, bits + 0, tm > '9:00', HEX(l), ROUND(d, u - 254);
   SET @day = day, @j = j; SET d = 10 / 3; SELECT d, @day, @j; END
 CALL types()
+CREATE PROCEDURE members(e ENUM('y','x') CHARSET utf8mb4 COLLATE utf8mb4_unicode_ci, s SET('p','q') CHARSET utf8mb4 COLLATE utf8mb4_bin)
+  SELECT e = 'X', s = 'Q', e + 0, s + 0, e, s, e = 2, CASE e WHEN 'x' THEN 1 END
+CALL members('x', 'q')
+CALL members(NULL, '')
 CREATE PROCEDURE overflow(x INT) BEGIN DECLARE v TINYINT DEFAULT 1; DECLARE s CHAR(2);
   DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN GET DIAGNOSTICS CONDITION 1 @e = MYSQL_ERRNO; SELECT @e, v, s; END;
   SET v = x; SET s = x; SET v = 1 / 0; SET v = 'a' + 1; IF 'a' + 1 THEN SELECT 'yes'; END IF; END

@@ -121,6 +121,39 @@ TEST_F(StoredProgramTest, EachAnswerMatchesWhatWasCommittedAtAnyTimeOfTheFailove
   EXPECT_GT(failure_count, 3);
 }
 
+TEST_F(StoredProgramTest, AFailoverInAFunctionUndoesItsWholeStatement) {
+  StartWithLedger();
+  Execute(
+      "CREATE FUNCTION add_line(id INT, line INT) RETURNS INT BEGIN DECLARE CONTINUE HANDLER FOR "
+      "SQLEXCEPTION BEGIN END; INSERT INTO ledger VALUES (id, line); RETURN SLEEP(0.01); END");
+  Execute(fmt::format(
+      "CREATE PROCEDURE checkout(id INT) WITH RECURSIVE c (n) AS (SELECT 1 UNION ALL SELECT n + 1 "
+      "FROM c WHERE n < {}) SELECT SUM(add_line(id, n)) INTO @sum FROM c",
+      kCheckoutRowCount));
+  EXPECT_THAT(CallDuringFailover(1, 120ms), StartsWith("ERROR 1213"));
+  EXPECT_EQ(CountCommittedRows(1), 0);
+  Execute("CALL checkout(1)");
+  EXPECT_EQ(CountCommittedRows(1), kCheckoutRowCount);
+}
+
+TEST_F(StoredProgramTest, AFunctionTakesEffectOnceIfItsStatementLosesADeadlock) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE counters (id INT PRIMARY KEY, n INT)");
+  Execute("INSERT INTO counters VALUES (1, 0), (2, 0)");
+  Execute(
+      "CREATE FUNCTION add_one(number INT) RETURNS INT BEGIN SET @calls = @calls + 1; "
+      "UPDATE counters SET n = n + 1 WHERE id = number; RETURN SLEEP(0.1); END");
+  const auto other = Connect(0);
+  Execute("SET @calls = 0");
+  ASSERT_EQ(other->Query("SET @calls = 0"), "OK");
+  client_->SendQuery("SELECT add_one(1) + add_one(2)");
+  other->SendQuery("SELECT add_one(2) + add_one(1)");
+  EXPECT_EQ(client_->ReadAnswer(), "0");
+  EXPECT_EQ(other->ReadAnswer(), "0");
+  EXPECT_EQ(Query("SELECT n, @calls FROM counters"), "2,2;2,2");
+  EXPECT_EQ(other->Query("SELECT @calls"), "2");
+}
+
 TEST_F(StoredProgramTest, NoHandlerCatchesKill) {
   StartSqlCluster({});
   Execute(
@@ -178,6 +211,12 @@ TEST_F(StoredProgramTest, RoutinesAndTheirPrivilegesNeedAFinalizedUpgrade) {
   Execute("GRANT ALL ON shop.* TO app");
   EXPECT_THAT(Query("CREATE PROCEDURE p() DO 1"), HasSubstr("FINALIZE UPGRADE"));
   EXPECT_THAT(Query("GRANT EXECUTE ON shop.* TO app"), HasSubstr("FINALIZE UPGRADE"));
+  for (const char* statement : {"CREATE TABLE t (a CHAR(1) COLLATE latin1_general_ci)",
+                                "CREATE DATABASE d COLLATE = 'latin1_general_ci'",
+                                "SELECT _latin1'a' COLLATE latin1_general_ci",
+                                "CREATE SQL SECURITY INVOKER VIEW v AS SELECT 1"}) {
+    EXPECT_THAT(Query(statement), HasSubstr("FINALIZE UPGRADE")) << statement;
+  }
   Execute("REVOKE DROP ON shop.* FROM app");
   Execute("GRANT DROP ON shop.* TO app");
   Execute("FINALIZE UPGRADE");
