@@ -56,7 +56,7 @@ introspection::RoutineVisibility GetRoutineVisibility(const catalog::Routine& ro
 StatusOr<AccountName> ChooseRoutineDefiner(const sql::CreateRoutine& statement, Session& session) {
   if (statement.definer_name.empty()) return session.GetCurrentAccountName();
   session.SynchronizeMetadata();
-  const AccountName definer{statement.definer_name, statement.definer_host};
+  AccountName definer{statement.definer_name, statement.definer_host};
   if (IsCurrentAccount(definer.user, definer.host, session)) return session.GetCurrentAccountName();
   TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kSuper));
   if (session.metadata().accounts.FindDefiner(definer.user, definer.host) == nullptr) {

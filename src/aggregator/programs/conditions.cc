@@ -138,7 +138,7 @@ DiagnosticsArea ReadDiagnosticsArea(Session& session) {
                              signaled->level == condition.level &&
                              signaled->message == condition.message;
     AddOrigins(condition);
-    area.conditions.push_back(is_signaled ? *signaled : std::move(condition));
+    area.conditions.push_back(is_signaled ? *signaled : condition);
   };
   for (const Warning& warning : session.evaluation().warnings.stored()) {
     const bool is_note = warning.level == Warning::Level::kNote;

@@ -149,7 +149,7 @@ class Interpreter {
     const Row parameters = frame_.CopyParameters(embedded.inputs);
     const Request request{session_, result, parameters};
     const auto* call = std::get_if<sql::CallStatement>(&embedded.statement->node);
-    const Status status = session_.RunNestedStatement(&result, [&] {
+    Status status = session_.RunNestedStatement(&result, [&] {
       return call != nullptr ? CallProcedure(*call, embedded.inputs.plan_key, request)
                              : ExecuteEmbedded(embedded, request);
     });

@@ -279,7 +279,7 @@ Status ExecuteStatement(const sql::CallStatement& statement, const Request& requ
                     StatementClass::kOther);
   TransactionControl& transaction = session.transaction();
   const uint64_t commit_count = transaction.commit_count();
-  const Status status = CallProcedure(statement, {}, request);
+  Status status = CallProcedure(statement, {}, request);
   session.programs().has_unfinished_rows = false;
   const bool asks_for_retry = AsksForRetry(status);
   if (asks_for_retry) transaction.Rollback();
