@@ -36,6 +36,7 @@ describes the code at the time of writing, so its names and figures can be out o
 - [Making the references to a common table agree](design/common-tables.md)
 - [Comparing concurrent transactions with MySQL](design/concurrency-testing.md)
 - [Concurrent increments](design/concurrent-increments.md)
+- [Keeping trouble from adding load](design/control-plane-load.md)
 - [The rate of restoring a copy](design/copy-rate.md)
 - [One scheduler for each thread](design/cpu-scheduler.md)
 - [Deadlocks and overload](design/deadlocks-and-overload.md)
