@@ -69,6 +69,12 @@ should be faster, but were not tried, because the p99 of writes already doubles 
 - The row that starts each snapshot sorts before the segments, but is added after them. Only the test with real processes found that, because the simulator has its own row store.
 - Several simulated tests depended on the order of events under their seed, which the new thread changed.
 
+## A slower receiver
+
+On a slow disk, a whole table of 64 MiB could wait in the queue ahead of the log's writes. So every writer of a table now waits until at most 2 MiB of it are unwritten. That came after
+the runs above. With it, copies under load had 393, 379 and 497 MB/s and missed the limits in 11 of 17 seconds, and an idle one had 264 MB/s, but test suites used the same disk then.
+So its cost is unknown, and its gain on a slow disk was not measured.
+
 ## Not done
 
 No copy of more than 2.1 GB was measured, none between machines, and none with TLS. An interrupted partition starts again from its beginning.
