@@ -17,7 +17,7 @@ times in three minutes. Reading the code gave a list of reactions that add load 
 
 ## Changes
 
-`docs/internals/control-plane.md` has the rules. All figures are single runs on a machine that other jobs kept busy, so small differences mean nothing.
+`docs/internals/control-plane.md` has the rules. Unless a row says otherwise, figures are single runs on a machine that other jobs kept busy, so small differences mean nothing.
 The changes were measured in two groups. The first has the tracking of changed partitions, the detectors' index of copies, the limits on probes,
 searches and candidates, the bursts of versions and the spreading of witnesses. The second has the cached encoding of saved maps and the sparse reports.
 
@@ -38,10 +38,11 @@ The run of the first group also had one election and one leaf failure without an
 | An idle leaf | 0.64% | 0.66% |
 | The idle master's control thread | 15.1% | 11.8% |
 | `CREATE`, `ALTER` and `DROP` of an empty table | 0.08, 1.2, 0.78 s | 0.05, 0.64, 0.50 s |
-| One leaf of every pair is killed, until a write to all partitions succeeds | 2.1 s | 2.9 s |
+| One leaf of every pair is killed, until a write to all partitions succeeds; three alternating runs | 2.1, 2.8, 2.3 s | 2.9, 3.2, 3.5 s |
 | Afterwards, the idle witness thread of an aggregator and of a leaf | 11.1%, 0.54% | 0.01%, 0.37% |
 
-The longer outage in the last table was not investigated. Spread witnesses and the bounded rate of urgent versions can each cause it.
+**That outage is about 0.8 s longer than in 0.4.1,** and the cause was not isolated. Spread witnesses open more links and files on the one shared disk,
+urgent versions now have a bounded rate, and the build had other changes too.
 
 Five pauses of the master of 120 nodes used to leave about 350 more connections open. Now they leave none: 512 before and 490 afterwards.
 
