@@ -90,3 +90,15 @@ In every flood of counted writes, the stored total equalled the acknowledged one
 | Transactions that lock one row | 10% (0.4.1: 12%) | The leaf itself refuses each retry. Not profiled |
 | Autocommit updates on two pairs | 80%; 17% of the leaf's other writes fail | All flows share the limit on waiting writes |
 | Updates of a reference table | 58% | Not examined |
+
+After the changes of dfb87351, the tester repeated the first four of these rows once, on cores that compilers used too. All neighbours succeeded.
+
+| Flood | Before | After |
+|---|---|---|
+| Transactions that start on another leaf | 22% | 81%, and 30 to 120% in single seconds |
+| Scans; reads of 300 KB | 35%; 16% | **47%**, with the leaf's core 62% busy; 79% |
+| A new shape in each request | 29% | 104% |
+| Inserts of 50 rows | 62%, with a median of 320 ms for others | Over 100%, and 9 ms |
+
+That commit also merges equal reads. The marketplace with a Zipf exponent of 3 then ran through a stall and a death, with both protocols, and had no wrong answer. Ninety readers of one row in three time zones
+saw no stale value and no value of another session. Neither check counted how many reads were merged.
