@@ -72,6 +72,9 @@ In the last case, two slow calls filled each turn, so a short read waited for th
 0.9 ms, and that of the writes from 6.5 to 3.2 ms. But the short calls lose their batching, and the slow tenant fell from 1,700 to between 800 and 1,140 queries a second. So an overloaded thread does not yield.
 The p99 of writes was disturbed by other load on the disk, and was as high beside scans that leave the leaf thread idle.
 
+The target for a healthy cluster was at most 3% of the CPU time. No old and new build were compared. In one profile of all nodes, with point reads and updates that saturated two aggregators,
+the functions of admission and merging had 4% of the samples. That includes some older code that was inlined into them, and omits their allocations. So the target may be missed.
+
 320 links were tested only in a model (`LinkLimitTest`), and the limit on disk waits only with a unit test of the slots.
 
 ## What remains

@@ -33,6 +33,9 @@ One run of each case, on 8 cores of a shared virtual machine, with four aggregat
 | The same page from 24,000 connections | 18,000 to 20,000/s | 116,000/s. The aggregators are saturated, and the leaf is 10% busy |
 | Half of all reads on one row, with leaves of 0.2 cores at 60% | 66% of the reads and no dashboard succeed (release 0.4.1) | All succeed |
 
+A flood of one page at 2.5 times its closed-loop rate used to test a leaf. That rate is now three times as high, so the same test offers twice what the aggregators can serve. They keep their
+throughput, but cannot refuse the rest fast enough: a pool that all requests share fills, and only 3 to 8% of the other reads get a connection. A test of a leaf must vary a parameter.
+
 In the last case the row's updates still take 16 ms instead of 4.4. Four threads that each send one call for each round trip can saturate so small a leaf. Letting a group collect reads
 for the clients' allowed delay, up to 2 ms, did not measurably change that. A spacing that follows the leaf's queueing delay is the next option.
 
