@@ -24,7 +24,7 @@ The times are the best of three executions on 300,000 orders and 50,000 customer
 | `IN (query)` of another type is a join | `BIGINT` and `DECIMAL`; two character sets | 60; 13 | 0.35; 0.9 | 0.14; 0.27 |
 
 Three more changes have plan tests, but were not timed: join conditions and filters from an `OR` of several tables, a lower cost for a covering
-index, and the scan as a competitor of a wide index range. The factor 14 for a fetched row is the lowest that the dashboards had shown.
+index, and the scan as a competitor of a wide index range. The same holds for limits in derived tables, the extremum of `ANY` and `ALL`, and `IN` below `OR`. The factor 14 for a fetched row is the lowest that the dashboards had shown.
 
 ## Wrong guesses
 
@@ -33,6 +33,8 @@ index, and the scan as a competitor of a wide index range. The factor 14 for a f
 - The aggregator drops an `IN` list that its ranges imply. That test had to learn that equal keys do not imply equal bytes.
 - An integer and a text compare as decimals, not as doubles, and no cast has that exact conversion. `DISTINCT` on the texts would return a row twice for
   `'1'` and `'01'`. So that `IN` is still no join.
+- Making the scan a competitor of every index range gave statistics to a recursive query with one table. Its 1,000 guessed rows then chose a hash table of
+  20,000 rows over five lookups. Only ranges with constant bounds compete now.
 - One more `Stream` in the frame of `JoinSource` overflowed the stack at 270 nested outer joins, which had needed nearly all of it. The recursion now
   has smaller frames, and checks the remaining stack.
 
