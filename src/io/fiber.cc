@@ -418,4 +418,6 @@ size_t GetRemainingStackSize() {
   return static_cast<const char*>(__builtin_frame_address(0)) - current_fiber->stack();
 }
 
+size_t GetUsedStackSize() { return kStackSize - std::min(kStackSize, GetRemainingStackSize()); }
+
 }  // namespace twinleaf::io

@@ -102,6 +102,8 @@ void RunOnWorker(WorkerPool& pool, Task task);
 // Returns the unused bytes of the current fiber's stack, or SIZE_MAX outside a fiber. Recursion
 // over user input tests this and returns errors::kNestingTooDeep.
 size_t GetRemainingStackSize();
+// Returns the used bytes of that stack. The address sanitizer enlarges it beyond kStackSize.
+size_t GetUsedStackSize();
 
 }  // namespace twinleaf::io
 

@@ -101,7 +101,7 @@ Status CheckCallDepth(const catalog::Routine& routine, Session& session) {
 
 // Calls `run`, on another fiber if the stack of this one is in use.
 Status RunWithFreeStack(absl::FunctionRef<Status()> run, RoutineFrame& frame, Session& session) {
-  if (io::GetRemainingStackSize() >= io::FiberGroup::kStackSize - kMaxCallerStackSize) return run();
+  if (io::GetUsedStackSize() <= kMaxCallerStackSize) return run();
   if (!io::CanStartFibers(1)) {
     return MakeError(errors::kNestingTooDeep, "The aggregator has no stack for a further routine");
   }
