@@ -71,3 +71,6 @@ bugs. The checks are at the boundary, before any change.
 load's block, in an account or in a database's name, or a map of another history. Such a message can damage data. A node that later finds the damage
 or the second history exits with an error, as it does for a damaged disk. Twinleaf does not tolerate Byzantine nodes; the
 cluster's secret keeps other senders out.
+
+New messages of release 0.5.0 shifted the seeds, and one then turned a deletion in a replicated record into an ingestion without a load. The replica exited, as it does for every record that
+it cannot apply, but with a message of its own that named no record. The test knows the deliberate exits by their text, and so failed. That case now has the error of the other malformed records.

@@ -123,7 +123,10 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
     if (IsMetadataKey(mutation.key)) return ApplyToMetadata(mutation, state.metadata);
     StageReflectedLsn(partition, position.lsn, state);
     if (mutation.kind != Mutation::Kind::kIngest) return StageMutation(partition, mutation);
-    status = RequireIngestion(partition, mutation, state);
+    const std::optional<access::LoadId> load_id = access::ParseLoadRangeBegin(mutation.key);
+    lacks_source |= !load_id;
+    if (!load_id) return;
+    status = RequireIngestion(partition, *load_id, state);
     has_ingested = status.ok();
     if (has_ingested) StageMutation(partition, mutation);
   });
@@ -142,18 +145,16 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
   return FinishRecord();
 }
 
-Status CheckpointingRowStore::RequireIngestion(PartitionId partition, const Mutation& mutation,
+Status CheckpointingRowStore::RequireIngestion(PartitionId partition, access::LoadId load_id,
                                                PartitionState& state) {
-  const std::optional<access::LoadId> load_id = access::ParseLoadRangeBegin(mutation.key);
-  if (!load_id) return MakeError(errors::kCorruption, "an ingestion names no load");
-  if (IsIngested(partition, *load_id)) {
+  if (IsIngested(partition, load_id)) {
     state.ingestion_status = nullptr;
     return OkStatus();
   }
   if (state.ingestion_status == nullptr) {
     state.ingestion_status =
         std::make_shared<Status>(MakeErrorFromText(errors::kIngestionPending, ""));
-    RunLoadStage(partition, *load_id, access::LoadStage::kIngest, /*needs_marker=*/false,
+    RunLoadStage(partition, load_id, access::LoadStage::kIngest, /*needs_marker=*/false,
                  [this, result = state.ingestion_status](const StatusOr<uint64_t>& entry_count) {
                    if (!entry_count.ok()) *result = entry_count.status();
                    if (ingestion_listener_) ingestion_listener_();

@@ -76,8 +76,8 @@ class CheckpointingRowStore : public RowStore {
   };
 
   void StageReflectedLsn(PartitionId partition, Lsn lsn, PartitionState& state);
-  // Returns OK if the load that `mutation` names has been ingested.
-  Status RequireIngestion(PartitionId partition, const Mutation& mutation, PartitionState& state);
+  // Returns OK if the load `load_id` has been ingested.
+  Status RequireIngestion(PartitionId partition, access::LoadId load_id, PartitionState& state);
 
   std::function<void()> ingestion_listener_;
   bool are_reflected_lsns_enabled_ = false;
