@@ -56,3 +56,30 @@ Checkouts of one item under `FOR UPDATE`, with 1 ms in the client before each st
 | The whole delay forced on, with it | 159, 173, 178 |
 
 In about 100 samples of the marketplace at up to 76,000 statements/s, no thread was suspended.
+
+## The whole release, on a quiet machine
+
+Release 0.4.1 against commit 485c1347, which also has admission, time by phase, [promised locks](lock-promises.md) and ordered ids. An otherwise idle AMD EPYC virtual machine with 32 cores: the servers
+on 8, the clients on the others. Three alternating runs of 8 s, the old release first in each round. Steal was at most 0.08 s in a run, no run had an error, and `verify` found no violation.
+
+A closed loop on 512 connections at `--scale 20`, in memory, with 4 aggregator threads and one pair with 3 threads each; latencies in ms:
+
+| Cluster | Program | Statements/s | Read p99 | Write p99 | Checkout p50 |
+|---|---|---|---|---|---|
+| Healthy | 0.4.1 | 187k, 159k, 146k | 4.1, 4.6, 4.6 | 8.7, 9.6, 9.6 | 19.6, 23.4, 25.8 |
+| Healthy | 485c1347 | 151k, 139k, 140k | 5.5, 5.4, 5.8 | 10.2, 10.4, 10.6 | 19.2, 22.0, 21.6 |
+| One leaf down | 0.4.1 | 184k, 164k, 155k | 4.3, 4.4, 4.7 | 7.1, 7.4, 8.3 | 18.8, 22.9, 23.9 |
+| One leaf down | 485c1347 | 175k, 154k, 151k | 5.0, 5.2, 5.5 | 7.6, 9.0, 9.0 | 15.7, 19.2, 19.6 |
+
+One pair with one thread for each node, at `--scale 4` and 12,000 statements/s on 256 connections:
+
+| Program | Read p50 | Write p50 | Checkout p50 | Checkout p99 | Dashboard p99 |
+|---|---|---|---|---|---|
+| 0.4.1 | 2.8, 3.0, 2.9 | 6.7, 7.0, 6.8 | 27.4, 29.1, 28.5 | 36.9, 39.1, 39.1 | 13.4, 16.1, 13.7 |
+| 485c1347 | 0.4, 0.4, 0.4 | 0.8, 0.8, 0.8 | 2.6, 2.7, 2.6 | 4.5, 4.6, 4.5 | 14.3, 20.0, 16.7 |
+
+**The saturated throughput is lower in every round:** by 19, 12 and 4% on a healthy pair, and by 5, 6 and 3% with one leaf down. The machine became slower during the series, which counts against the program
+that ran second, but the new one is also below the old one's next run in three of four cases. These runs do not show which change costs it. Suspects are the delay levels, which fall whenever the utilization
+is below 70%, and the work that admission and the phase timers add to each statement.
+
+At the moderate load, one dashboard of a run takes about 12 ms longer than the median of 1 to 3 ms. That appeared after the delays and the scheduler had been built, and its cause is not known.
