@@ -82,4 +82,25 @@ One pair with one thread for each node, at `--scale 4` and 12,000 statements/s o
 that ran second, but the new one is also below the old one's next run in three of four cases. These runs do not show which change costs it. Suspects are the delay levels, which fall whenever the utilization
 is below 70%, and the work that admission and the phase timers add to each statement.
 
+Two further series tried to locate the loss. Commit 3a5f322f has the leaves' admission control and the phase timers, and its successor 08258bbc adds the delays that follow utilization and the scheduler's users.
+Each series ran on a fresh AMD EPYC virtual machine with 32 cores, whose host had other tenants. Both commits were built with `make build`, and they ran alternately, the older one first in each round.
+Every run started a new healthy cluster with the layout of the closed loop above and a memory limit of 4 GiB for each node, on cores 0 to 7. That commit's own load generator, on the other cores, loaded `--scale 20`,
+and 2 s later ran `marketplace run --connections 512 --duration 8 --warmup 0`. The CPU time is that of the three servers, and the steal time is the sum over all 32 cores. No run had an error; `verify` was not run.
+
+| Series | Commit | Thousands of statements/s | Median | CPU for each statement, µs | Steal, s |
+|---|---|---|---|---|---|
+| 1 | 3a5f322f | 142.8, 124.4, 97.7, 137.1, 140.0, 146.0, 125.0 | 137 | 47.7, 54.4, 63.6, 48.6, 48.0, 46.4, 52.3 | 0.05, 0.52, 31.02, 2.06, 0.05, 0.04, 0.08 |
+| 1 | 08258bbc | 126.9, 128.0, 142.5, 125.8, 136.1, 172.3, 120.3 | 128 | 53.3, 52.2, 47.4, 53.4, 49.0, 40.0, 55.9 | 0.20, 13.01, 0.16, 5.23, 0.05, 0.02, 0.14 |
+| 2 | 0.4.1 (9cac3534) | 138.3, 127.7, 135.4, 142.9, 128.5, 120.6 | 132 | 47.5, 51.7, 49.5, 46.7, 51.1, 54.2 | 0.11, 0.25, 0.11, 0.07, 0.11, 0.23 |
+| 2 | 3a5f322f | 116.9, 113.1, 125.9, 132.3, 130.6, 120.3 | 123 | 56.7, 58.7, 52.8, 50.2, 51.0, 55.5 | 0.12, 0.15, 0.10, 0.05, 0.07, 0.11 |
+
+The first series neither shows nor excludes a cost of the delays. The median of 08258bbc is 7% lower, but its mean is 4% higher, and it is slower in only four of seven rounds. Steal disturbed the second to fourth rounds,
+and the other four differ by -11, -3, +18 and -4%.
+
+In the second series, 3a5f322f differs from the release by -15, -11, -7, -7, +2 and 0%, and its median is 7% lower. The median CPU time for each statement rises from 50 to 54 µs, about equally on the aggregator and on the leaves.
+This suggests that some of the loss precedes the new delays, but it does not establish that: the median lies inside the release's range, and the last two rounds show no loss.
+The changes between these two commits also include the scheduler, the unity build and a changed load generator, so the series does not single out admission or the phase timers.
+
+**The cause is therefore still unknown.** The runs of one commit vary by more than the loss, even with little steal. Commit 08258bbc was not compared with 485c1347.
+
 At the moderate load, one dashboard of a run takes about 12 ms longer than the median of 1 to 3 ms. That appeared after the delays and the scheduler had been built, and its cause is not known.
