@@ -40,6 +40,22 @@ replaces, and those that define macros or `operator new`.
 
 The one table of error codes has a cost here: a new code recompiles almost everything.
 
+## The CI's time
+
+With unity batches, and with the linters beside the cluster tests, one run of `.ci/run` took 33 minutes on 32 idle cores, with an empty compiler cache and the
+Debian packages installed. Release 0.4.1 took 35 minutes, with fewer tests. **The target of 25 minutes is missed.**
+
+| Stage | Minutes |
+|---|---|
+| The build and CTest | 2.4 |
+| The cluster tests | 8.6 |
+| The fault scenarios wait for the linters | 7.1 |
+| The fault scenarios | 5.3 |
+| The sanitizers' builds and tests | 9.7 |
+
+clang-tidy takes about 290 CPU minutes on single files, six times as much as the build, so the idle cores of the cluster tests do not suffice. Running it on the batches
+was not tried. That would need a cheaper pass over single files too, for missing includes and for the checks that see only the main file.
+
 ## The restructuring's effect on speed
 
 The marketplace in memory ran alternately with release 0.3.0 on an idle machine. Cells are thousands of statements/s.
